@@ -41,15 +41,22 @@ func runFrom(follower *verdict.Follower, life chain.Stream, since time.Time) *ru
 	return r
 }
 
+// A LifeList has some lives in order, and says what it may lack.
+type LifeList struct {
+	Lives       []chain.Stream
+	IsComplete  bool      // seven servers have listed theirs
+	LeftOutUpTo time.Time // see Investigator.LeftOutUpTo
+}
+
 // Lives is HostNames for the lives of the hosts that are wanted.
-func (v *Investigator) Lives(ctx context.Context, isWanted func(host string) bool) (lives []chain.Stream, areAll bool, err error) {
+func (v *Investigator) Lives(ctx context.Context, isWanted func(host string) bool) (LifeList, error) {
 	belongs := func(host string) bool { return v.grant.Covers(host) && isWanted(host) }
 	if err := v.grant.InForce(v.client.Cluster(), time.Now()); err != nil {
-		return nil, false, err
+		return LifeList{}, err
 	}
 	lives, heard, err := v.gatherer().ListLives(ctx, belongs)
 	if err != nil {
-		return nil, false, err
+		return LifeList{}, err
 	}
 	for _, order := range v.client.Known().Purges() {
 		if belongs(order.Host) {
@@ -57,7 +64,7 @@ func (v *Investigator) Lives(ctx context.Context, isWanted func(host string) boo
 		}
 	}
 	slices.SortFunc(lives, chain.Stream.Compare)
-	return slices.Compact(lives), quorum.HeardEnough(heard), nil
+	return LifeList{Lives: slices.Compact(lives), IsComplete: quorum.HeardEnough(heard), LeftOutUpTo: v.LeftOutUpTo()}, nil
 }
 
 // Servers returns the investigator's connections.

@@ -126,8 +126,8 @@ func (v *Investigator) SomeHosts(ctx context.Context, isWanted func(host string)
 // It is much quicker, since it takes the word of four servers that a host exists. So four liars
 // could invent one, which a rebuild would then not find.
 func (v *Investigator) HostNames(ctx context.Context) (hosts []string, areAll bool, err error) {
-	lives, areAll, err := v.Lives(ctx, func(string) bool { return true })
-	return gather.HostsOf(lives), areAll, err
+	list, err := v.Lives(ctx, func(string) bool { return true })
+	return gather.HostsOf(list.Lives), list.IsComplete, err
 }
 
 // markPurged adds a life of which nothing is left, so that a purge cannot take a

@@ -401,7 +401,7 @@ func TestABackdatedCheckpointHidesNothingFromATailThatBegins(t *testing.T) {
 		h.Now -= (10 * time.Second).Microseconds()
 		h.epoch(t, 1, chain.More)
 		h.save(t)
-		f.start(t).hasAfter(t, 5*time.Second, "1-5; clock 6-")
+		f.start(t).hasAfter(t, 5*time.Second, "1-5; clock 6-; 6-10")
 	})
 }
 

@@ -187,6 +187,27 @@ func TestTheUnitsUnderARealSystemd(t *testing.T) {
 	done`)
 }
 
+// Promise 34. The server's record of reads and the watcher's lines are far more than journald takes of other units.
+func TestJournaldDropsNothingOfAServerOrAWatcher(t *testing.T) {
+	t.Parallel()
+	m := boot(t, labtest.Up(t))
+	m.write("etc/systemd/journald.conf", "[Journal]\nRateLimitBurst=10\n")
+	m.run("systemctl restart systemd-journald")
+	const lines = 2000
+	for _, name := range []string{"server", "watch"} {
+		unit := "shardwitness-" + name + ".service"
+		// The unit has to outlive its lines, since journald looks up its limit when it reads them.
+		m.write("etc/systemd/system/"+unit+".d/flood.conf", fmt.Sprintf("[Service]\nType=exec\nLoadCredential=\nExecStart=\n"+
+			"ExecStart=sh -c 'seq -f %s-%%%%g %d; exec sleep infinity'\n", name, lines))
+		m.run(fmt.Sprintf(`systemctl daemon-reload; systemctl start %[1]s
+			for _ in {1..300}; do
+				test "$(journalctl --output cat --unit %[1]s | grep -c ^%[2]s-)" = %[3]d && exit
+				sleep 0.1
+			done
+			exit 1`, unit, name, lines))
+	}
+}
+
 // withAddresses returns a unit that listens where the lab expects it, and has its metrics on a port that is free.
 func (m *container) withAddresses(unit, listen, at, metrics string) string {
 	text := readFile(m.t, repository, "deploy/systemd", unit)

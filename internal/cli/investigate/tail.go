@@ -1,16 +1,11 @@
 package investigate
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
-	"net/textproto"
-	"os"
 	"os/signal"
 	"slices"
 	"syscall"
@@ -57,10 +52,9 @@ It begins now, or at --since. With --cursor it resumes where it had got to, and
 repeats none. With --post the lines go to a web address in place of standard
 output, again and again until it answers with 2xx.
 
-With --once it ends when it has caught up. It then exits with 4 if it has met
-damage, with 3 if servers that are away may have more or the grant's dates have
-kept entries from it, with 5 if a first run has met no entry of some --source,
-and otherwise with 0.`,
+With --once, which needs --since or --cursor, it ends when it has caught up. It
+then exits with 4 if it has met damage, with 3 if servers that are away may have
+more or the grant's dates have kept entries from it, and otherwise with 0.`,
 		Example: `  shardwitness tail web-1
   shardwitness tail --hosts 'db-*' -w -e 203.0.113.66 --since 1h
   shardwitness tail --cursor /var/lib/feed --post https://siem.example.net/ingest`,
@@ -136,7 +130,7 @@ func (o *tailOptions) configure(cmd *cobra.Command, hosts []string) (config tail
 	case given("post-headers") && !given("post"):
 		return config, command.UsageError("--post-headers goes with --post")
 	case o.once && !given("since") && o.cursor == "":
-		command.Say(cmd, "without --since or --cursor, --once begins now, and has next to nothing to write")
+		return config, command.UsageError("--once would begin now, and so write nothing: give --since, or --cursor to go on from one run to the next")
 	}
 	if config.Slice, err = parseSlice(o.slice); err != nil {
 		return config, err
@@ -155,28 +149,23 @@ func (o *tailOptions) configure(cmd *cobra.Command, hosts []string) (config tail
 	if given("post") {
 		config.To, err = o.newPoster(cmd, config.Log)
 	} else {
-		widenPipe(cmd.OutOrStdout())
-		config.To = tailWriter{cmd.OutOrStdout()}
+		config.To = newTailWriter(cmd.Context(), cmd.OutOrStdout(), o.cursor != "")
 	}
 	return config, err
 }
 
 func (o *tailOptions) newPoster(cmd *cobra.Command, log *slog.Logger) (*tail.Poster, error) {
-	var header textproto.MIMEHeader
+	var header http.Header
 	if cmd.Flags().Changed("post-headers") {
 		file, err := command.ReadInput(cmd, o.postHeaders)
 		if err != nil {
 			return nil, err
 		}
-		// An empty line would end the headers, and editors may put a mark before the first.
-		lines := bytes.FieldsFunc(bytes.TrimPrefix(file, []byte("\uFEFF")), func(r rune) bool { return r == '\r' || r == '\n' })
-		block := append(bytes.Join(lines, []byte("\n")), "\n\n"...)
-		header, err = textproto.NewReader(bufio.NewReader(bytes.NewReader(block))).ReadMIMEHeader()
-		if err != nil {
-			return nil, fmt.Errorf("%s: write each header as 'Name: value'", o.postHeaders) // err would show the secret
+		if header, err = tail.ParseHeaders(file); err != nil {
+			return nil, fmt.Errorf("%s: %w", o.postHeaders, err)
 		}
 	}
-	poster, err := tail.NewPoster(o.post, http.Header(header), log)
+	poster, err := tail.NewPoster(o.post, header, log)
 	if err != nil {
 		return nil, command.UsageError("--post: %w", err)
 	}
@@ -227,23 +216,4 @@ func (o *tailOptions) follow(ctx context.Context, t *tail.Tail, config tail.Conf
 	defer stop()
 	daemon.SdNotify(false, daemon.SdNotifyReady)
 	return t.Follow(ctx)
-}
-
-// A tailWriter is the tail.Receiver for standard output.
-type tailWriter struct{ to io.Writer }
-
-func (w tailWriter) Deliver(_ context.Context, lines []byte) error {
-	_, err := w.to.Write(lines)
-	return err
-}
-
-func (w tailWriter) Secure() error {
-	file, isFile := w.to.(*os.File)
-	if !isFile {
-		return nil
-	}
-	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
-		return err
-	}
-	return unlessUnsyncable(file.Sync())
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/investigate/watch"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -28,6 +29,7 @@ const maxHostSeries = 1000
 
 type watchOptions struct {
 	cluster, identity, inventory string
+	cursor                       string
 	limits                       watch.Limits
 	once                         bool
 	monitor                      *command.Monitor
@@ -58,7 +60,9 @@ While it runs it also writes a line for each event that a host has signed:
 
   trouble     such as an emptied log, refused entries or a pause; a rebuild says which
   restarted   its emitter has started after a clean stop
-  crashed     its emitter has started without one`,
+  crashed     its emitter has started without one
+
+With --cursor it also tells of those that came while it was not running.`,
 		Example: `  shardwitness watch --inventory hosts.txt --metrics 10.0.0.5:7405
   shardwitness watch --inventory hosts.txt --once`,
 		Args: cobra.NoArgs,
@@ -70,10 +74,12 @@ While it runs it also writes a line for each event that a host has signed:
 	flags.StringVar(&o.inventory, "inventory", "", "a `FILE` of the hosts that ought to write, one on each line; it is read at each look")
 	silenceFlag(cmd, &o.limits.SilentAfter)
 	flags.DurationVar(&o.limits.QuietAfter, "quiet-after", 15*time.Minute, "how long no entry of a host may come; 0 is for ever")
+	flags.StringVar(&o.cursor, "cursor", "", "keep in `DIR` how far each host's events have been told, and resume from there")
 	flags.BoolVar(&o.once, "once", false, "look once, and exit")
 	o.monitor = command.MonitorFlags(cmd)
 	o.newLog = command.LogFlags(cmd)
 	cmd.MarkFlagsMutuallyExclusive("once", "metrics")
+	cmd.MarkFlagsMutuallyExclusive("once", "cursor")
 	return cmd
 }
 
@@ -83,6 +89,7 @@ type watching struct {
 	cmd     *cobra.Command
 	grant   *trust.Grant
 	watcher *watch.Watcher
+	kept    *watch.Cursor // nil without --cursor
 
 	expected []string
 	told     map[string]watch.Status
@@ -103,6 +110,8 @@ func (o *watchOptions) run(cmd *cobra.Command) error {
 		return command.UsageError("--silent-after must be more than zero, and --quiet-after no less")
 	case cmd.Flags().Changed("inventory") && (o.inventory == "" || o.inventory == "-"):
 		return command.UsageError("--inventory needs the name of a file")
+	case cmd.Flags().Changed("cursor") && o.cursor == "":
+		return command.UsageError("--cursor needs the name of a folder")
 	}
 	cluster, id, err := command.LoadClusterAndIdentity(o.cluster, o.identity)
 	if err != nil {
@@ -124,6 +133,12 @@ func (o *watchOptions) run(cmd *cobra.Command) error {
 	}
 	if o.once {
 		return w.lookOnce(cmd.Context())
+	}
+	if o.cursor != "" {
+		if w.kept, err = w.watcher.OpenCursor(durable.OS, o.cursor); err != nil {
+			return err
+		}
+		defer w.kept.Close()
 	}
 	return w.keepLooking(cmd.Context(), o.newLog())
 }
@@ -202,6 +217,7 @@ func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 
 	ticks := time.NewTicker(min(watch.UsualInterval, max(w.limits.SilentAfter/4, time.Second)))
 	defer ticks.Stop()
+	var unsaved error // a full disk must not end the watching
 	for {
 		next := *w.last.Load()
 		// A bad inventory must not blind the watcher to the hosts that it has, nor pass unnoticed.
@@ -214,9 +230,12 @@ func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 		}
 		w.events.add(events, time.Now())
 		if ctx.Err() != nil {
-			return w.tellEvents(events)
+			if err := w.tellEvents(events); err != nil {
+				return err
+			}
+			return w.saveCursor()
 		}
-		next.failure = errors.Join(err, badInventory)
+		next.failure = errors.Join(err, badInventory, unsaved)
 		w.last.Store(&next)
 		if next.failure != nil {
 			log.Warn("cannot watch all hosts", "error", next.failure)
@@ -224,12 +243,24 @@ func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 		if err := errors.Join(w.tellChanges(next.statuses), w.tellEvents(events)); err != nil {
 			return err
 		}
+		unsaved = w.saveCursor()
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticks.C:
 		}
 	}
+}
+
+// saveCursor follows the writing of all events that were found.
+func (w *watching) saveCursor() error {
+	if w.kept == nil {
+		return nil
+	}
+	if err := syncIfRegular(w.cmd.OutOrStdout()); err != nil {
+		return err
+	}
+	return w.kept.Save()
 }
 
 var (

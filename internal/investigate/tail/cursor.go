@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 //	one that is not in the census      from its first entry, whatever its host's clock says
 //
 // The census is the first that seven servers have completed, so it has every life that had saved anything (R18).
+// Later ones only add names. A life that has a name here is asked for by that, even once the servers no longer list it.
 // The file is replaced whole. A crash therefore leaves an earlier cursor, which repeats lines and skips none.
 type cursor struct {
 	disk durable.FS
@@ -52,6 +54,8 @@ type cursorHead struct {
 	Since        time.Time `json:"since"`
 	HasCensus    bool      `json:"has_census"`
 	CompleteUpTo time.Time `json:"complete_up_to"` // only for the lag
+	// ListedAt is a time by which every life that had saved anything since Since is named here, or has had a finding.
+	ListedAt time.Time `json:"listed_at"`
 }
 
 type cursorFile struct {
@@ -76,6 +80,7 @@ func openCursor(config *Config) (*cursor, error) {
 		Slice:        config.Slice,
 		Since:        config.Since.UTC(),
 		CompleteUpTo: config.Since.UTC(),
+		ListedAt:     config.Since.UTC(),
 	}
 	if c.dir == "" {
 		return c, nil
@@ -119,6 +124,7 @@ func (c *cursor) load() error {
 		return fmt.Errorf("%s follows %s: give the same, or use another folder", c.path(), file.describeHosts())
 	}
 	c.head = file.cursorHead
+	c.head.ListedAt = cmp.Or(c.head.ListedAt, c.head.CompleteUpTo) // the first cursors lack it
 	for _, l := range file.Lives {
 		c.known[chain.Stream{Host: l.Host, Life: l.Life}] = l
 	}
@@ -177,19 +183,16 @@ func (c *cursor) close() error {
 	return c.lock.Close()
 }
 
-// takeCensus does nothing once one has been complete.
+// takeCensus notes the names of some lives.
 func (c *cursor) takeCensus(lives []chain.Stream, isComplete bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.head.HasCensus {
-		return
-	}
 	for _, stream := range lives {
 		if _, isKnown := c.known[stream]; !isKnown {
-			c.known[stream] = cursorLife{Host: stream.Host, Life: stream.Life, IsInCensus: true}
+			c.known[stream] = cursorLife{Host: stream.Host, Life: stream.Life, IsInCensus: !c.head.HasCensus}
 		}
 	}
-	c.head.HasCensus = isComplete
+	c.head.HasCensus = c.head.HasCensus || isComplete
 	c.hasChanged = true
 }
 
@@ -229,6 +232,16 @@ func (c *cursor) advance(delivered *chunk) {
 	if delivered.completeUpTo.After(c.head.CompleteUpTo) {
 		c.head.CompleteUpTo = delivered.completeUpTo.UTC()
 	}
+	if !delivered.listedAt.IsZero() {
+		c.head.ListedAt = delivered.listedAt.UTC()
+		c.hasChanged = true
+	}
+}
+
+func (c *cursor) listedAt() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.head.ListedAt
 }
 
 func (c *cursor) completeUpTo() time.Time {

@@ -81,6 +81,8 @@ func (s *serverEnds) keepAsking(ctx context.Context, into *atomic.Pointer[claims
 			into.Store(answer)
 			s.failure.Store(nil)
 			pause = answer.period - time.Since(began)
+		default:
+			into.Store(nil) // or the last claims would stand for ever
 		}
 	}
 }

@@ -49,8 +49,8 @@ func inGroups(lives []*plannedLife) (groups [][]*plannedLife) {
 // expectedAnswer guesses the bytes that one server will send of a busy life.
 func (l *plannedLife) expectedAnswer() int {
 	tip, _ := l.follower.Tip()
-	last := l.to.Index
-	if l.to.Epoch > tip.Epoch {
+	last := l.last.to.Index
+	if l.last.to.Epoch > tip.Epoch {
 		last = usualEpoch
 	}
 	return l.shareSize * max(int(last)-int(tip.Index), 1)
@@ -108,8 +108,8 @@ func (x *extender) newGroup(lives []*plannedLife, w *writer) *group {
 
 func (g *group) newPiece(l *plannedLife, tip verdict.Tip) *piece {
 	p := &piece{life: l, last: chain.MaxEpochBatches, assembly: g.prover.NewAssembly(tip.Epoch)}
-	if l.to.Epoch <= tip.Epoch {
-		p.last = max(l.to.Index, tip.Index)
+	if l.last.to.Epoch <= tip.Epoch {
+		p.last = max(l.last.to.Index, tip.Index)
 	}
 	// The host has written on since the claims. But a liar can put a false signature at each index that is asked for.
 	indexes := chain.Range{First: tip.Index, Last: min(p.last+batchesAhead, chain.MaxEpochBatches)}
@@ -251,7 +251,7 @@ func (g *group) tell(pieces []*piece) error {
 		if batches, _, bytes := e.Opened(); batches > 0 {
 			l.shareSize = bytes/batches/disperse.Needed + chain.HeaderSize
 		}
-		if canExtend && tip.Epoch > e.Epoch && tip.Epoch <= l.to.Epoch {
+		if canExtend && tip.Epoch > e.Epoch && tip.Epoch <= l.last.to.Epoch {
 			g.goingOn = append(g.goingOn, l)
 		} else {
 			toLetGo = append(toLetGo, l)

@@ -25,6 +25,7 @@ type chunk struct {
 	lines        []byte
 	marks        []reached
 	completeUpTo time.Time // see Status; it may be zero
+	listedAt     time.Time // see cursorHead; it may be zero
 }
 
 type reached struct {

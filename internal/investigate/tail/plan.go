@@ -14,7 +14,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/glob"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -27,35 +26,8 @@ type planner struct {
 
 	lives map[chain.Stream]*plannedLife
 	hosts map[string][]*plannedLife // each in order
-}
 
-// A plannedLife is what the planner knows of one. It may touch the life itself only while that is not busy.
-type plannedLife struct {
-	*life
-	isBusy atomic.Bool
-
-	// needsRebuild means that one is due even if the servers claim nothing new.
-	needsRebuild bool
-	purge        *trust.Purge // the last that a rebuild was planned for
-
-	// The last reading.
-	from, to   chain.Position // the mark before it, and the end that it was to reach
-	wasRebuilt bool
-	isJudged   bool
-
-	// The life has had something to tell since behindSince, which is zero if it has told all up to owed.
-	behindSince time.Time
-	owed        chain.Position
-
-	stuckSince  time.Time     // zero unless the last reading has brought nothing, or has met a hole
-	rebuiltAt   time.Time     // when the last rebuild was seen to have ended
-	pause       time.Duration // before the next; it doubles for as long as the life is stuck
-	hasHole     bool
-	lacksServer bool // it is for want of servers, and not of a batch that was never saved
-
-	foundAt      time.Time
-	isAnchored   bool
-	hasBeenBegun bool
+	listed atomic.Pointer[[]chain.Stream] // by a census that plan has yet to take
 }
 
 func newPlanner(t *Tail) *planner {
@@ -70,9 +42,7 @@ func (p *planner) run(ctx context.Context, lives []chain.Stream) error {
 	p.ends = &endWatcher{tail: p.tail, fetcher: fetcher}
 	p.extender = newExtender(p.tail, fetcher)
 	for _, stream := range lives {
-		if p.lives[stream] == nil && p.tail.wants(stream.Host) {
-			p.add(stream, p.tail.cursor.completeUpTo())
-		}
+		p.add(stream, p.tail.cursor.completeUpTo())
 	}
 	p.shareHosts()
 
@@ -82,6 +52,7 @@ func (p *planner) run(ctx context.Context, lives []chain.Stream) error {
 		return nil
 	})
 	p.readings.Go(func() error { return p.keepFresh(ctx) })
+	p.readings.Go(func() error { return p.keepListing(ctx) })
 	p.readings.Go(func() error {
 		p.awaitClaims(ctx)
 		for {
@@ -119,8 +90,28 @@ func (p *planner) keepFresh(ctx context.Context) error {
 	}
 }
 
+// keepListing finds the lives of which no server claims an end, since they have come and gone while the tail was held up.
+func (p *planner) keepListing(ctx context.Context) error {
+	for {
+		if err := sleep(ctx, refreshEvery); err != nil {
+			return err
+		}
+		if time.Since(p.tail.cursor.listedAt()).Abs() < censusEvery {
+			continue
+		}
+		if _, err := p.tail.takeCensus(ctx); err != nil {
+			return err
+		}
+		p.listed.Store(new(p.tail.cursor.lives()))
+	}
+}
+
+// add does nothing if a life is known, or is not wanted.
 func (p *planner) add(stream chain.Stream, foundAt time.Time) {
-	l := &plannedLife{life: p.tail.newLife(stream), isJudged: true, foundAt: foundAt, behindSince: foundAt}
+	if p.lives[stream] != nil || !p.tail.wants(stream.Host) {
+		return
+	}
+	l := &plannedLife{life: p.tail.newLife(stream), foundAt: foundAt, debt: debt{since: foundAt}}
 	p.lives[stream] = l
 	lives := append(p.hosts[stream.Host], l)
 	slices.SortFunc(lives, func(a, b *plannedLife) int { return cmp.Compare(a.stream.Life, b.stream.Life) })
@@ -178,10 +169,11 @@ func (p *planner) plan(ctx context.Context, now time.Time) error {
 // anchor lets a life's first reading be an extension, which costs a fraction of a rebuild. If the
 // servers claim less than has been told, or nothing, only a rebuild can say why.
 func (p *planner) anchor(l *plannedLife, end chain.Position, look *look) error {
-	if l.isAnchored {
+	if l.stage != found {
 		return nil
 	}
-	l.isAnchored, l.owed = true, l.owed.Later(end)
+	l.stage = anchored
+	l.debt.upTo = end
 	if look.asOf.IsZero() || end.Epoch == 0 || end.Compare(l.position()) < 0 {
 		l.needsRebuild = true
 		return nil
@@ -200,15 +192,23 @@ func (p *planner) rebuild(ctx context.Context, l *plannedLife) error {
 
 func (p *planner) findNewLives(look *look, now time.Time) {
 	known := len(p.lives)
-	for stream := range look.streams() {
-		if p.lives[stream] != nil || stream.Life == 0 || look.endOf(stream).Epoch == 0 {
-			continue
-		}
+	addAfterOthers := func(stream chain.Stream) {
 		for _, other := range p.hosts[stream.Host] {
-			other.owed = other.owed.Later(look.endOf(other.stream))
-			other.behindSince = cmp.Or(other.behindSince, now)
+			other.debt = debt{since: cmp.Or(other.debt.since, now), upTo: look.endOf(other.stream)}
 		}
 		p.add(stream, now)
+	}
+	for stream := range look.streams() {
+		if p.lives[stream] == nil && stream.Life != 0 && look.endOf(stream).Epoch != 0 {
+			addAfterOthers(stream)
+		}
+	}
+	if listed := p.listed.Swap(nil); listed != nil {
+		for _, stream := range *listed {
+			if p.lives[stream] == nil {
+				addAfterOthers(stream)
+			}
+		}
 	}
 	if len(p.lives) > known {
 		p.shareHosts()
@@ -219,13 +219,9 @@ func (p *planner) findNewLives(look *look, now time.Time) {
 func (p *planner) findPurges(now time.Time) {
 	for _, order := range p.tail.config.Investigator.Servers().Known().Purges() {
 		stream := chain.Stream(order.LifeName())
-		if p.lives[stream] == nil && p.tail.wants(stream.Host) {
-			p.add(stream, now)
-		}
-		l := p.lives[stream]
-		if l != nil && (l.purge == nil || order.FromEpoch < l.purge.FromEpoch) {
-			l.purge = &order
-			l.needsRebuild = true
+		p.add(stream, now)
+		if l := p.lives[stream]; l != nil {
+			l.notePurge(order.FromEpoch)
 		}
 	}
 }
@@ -235,87 +231,13 @@ func (p *planner) report(ctx context.Context, look *look) error {
 	status := &Status{Servers: look.answering.Len(), Lives: len(p.lives)}
 	completeUpTo := look.asOf
 	for _, l := range p.lives {
-		if l.hasHole {
+		if l.stall.isAtAHole() {
 			status.Waiting++
 		}
-		mayWaitForEver := l.pause > 0 && !l.lacksServer
-		if !l.behindSince.IsZero() && l.behindSince.Before(completeUpTo) && !mayWaitForEver {
-			completeUpTo = l.behindSince
+		if l.debt.isDueBy(completeUpTo) && !l.stall.mayLastForEver() {
+			completeUpTo = l.debt.since
 		}
 	}
 	p.tail.status.Store(status)
 	return p.tail.output.send(ctx, &chunk{completeUpTo: completeUpTo})
-}
-
-func (l *plannedLife) begin(end chain.Position, isRebuild bool) {
-	l.isBusy.Store(true)
-	l.from, l.to, l.wasRebuilt = l.position(), end, isRebuild
-	l.isJudged, l.hasBeenBegun = false, true
-	l.needsRebuild = l.needsRebuild && !isRebuild
-}
-
-// judgeLastReading notes whether the life is stuck.
-func (l *plannedLife) judgeLastReading(now time.Time) {
-	if l.isJudged {
-		return
-	}
-	l.isJudged = true
-	hasMoved := l.position() != l.from
-	_, canExtend := l.follower.Tip()
-	isShort := l.position().Compare(l.to) < 0
-	l.hasHole = l.wasRebuilt && l.follower.HasHole()
-	l.lacksServer = l.hasHole && l.beyond == rebuild.Incomplete
-	// Without a tip, nothing but a rebuild can fill a hole. With one, the servers' claims say when to look again.
-	l.needsRebuild = l.needsRebuild || l.hasHole && !canExtend
-	switch {
-	case hasMoved && canExtend, !isShort && !l.needsRebuild:
-		l.stuckSince, l.pause = time.Time{}, 0
-		l.hasHole, l.lacksServer = false, false
-	case l.wasRebuilt && hasMoved:
-		l.stuckSince, l.rebuiltAt, l.pause = now.Add(-stuckAfter), now, firstPause
-	case l.wasRebuilt:
-		l.stuckSince, l.rebuiltAt, l.pause = now.Add(-stuckAfter), now, min(max(2*l.pause, firstPause), longestPause)
-	default:
-		l.stuckSince = cmp.Or(l.stuckSince, now)
-	}
-}
-
-func (l *plannedLife) noteEnd(end chain.Position, now time.Time) {
-	if !l.needsRebuild && l.position().Compare(l.owed) >= 0 {
-		l.behindSince = time.Time{}
-	}
-	if l.behindSince.IsZero() && l.position().Compare(end) < 0 {
-		l.behindSince, l.owed = now, end
-	}
-}
-
-// waitsFor reports whether an earlier life of the host has yet to tell what it had when this one was found.
-// One that is stuck is not waited for, or a dead life's hole would hide all that follows it.
-func (l *plannedLife) waitsFor(earlier []*plannedLife) bool {
-	isAwaited := func(e *plannedLife) bool {
-		return !e.behindSince.IsZero() && !e.behindSince.After(l.foundAt) && e.pause <= firstPause
-	}
-	return !l.hasBeenBegun && slices.ContainsFunc(earlier, isAwaited)
-}
-
-func (l *plannedLife) isStuck(now time.Time) bool {
-	return !l.stuckSince.IsZero() && now.Sub(l.stuckSince) >= stuckAfter
-}
-
-func (l *plannedLife) isDueForExtension(end chain.Position, now time.Time) bool {
-	tip, canExtend := l.follower.Tip()
-	isNear := end.Epoch <= tip.Epoch+epochsExtended
-	return canExtend && isNear && l.position().Compare(end) < 0 && !l.isStuck(now)
-}
-
-func (l *plannedLife) isDueForRebuild(end chain.Position, now time.Time) bool {
-	isBehind := l.position().Compare(end) < 0
-	if !l.needsRebuild && (!isBehind || l.isDueForExtension(end, now)) {
-		return false
-	}
-	pause := l.pause
-	if l.lacksServer || end.Compare(l.to) > 0 {
-		pause = min(pause, longestPauseWithNews)
-	}
-	return now.Sub(l.rebuiltAt) >= pause
 }

@@ -2,13 +2,16 @@ package tail
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -37,9 +40,17 @@ func NewPoster(address string, header http.Header, log *slog.Logger) (*Poster, e
 	}
 	// A redirect may turn the request into a GET, whose 200 would pass for a delivery. It could also lead the entries elsewhere.
 	refuseRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	client := &http.Client{Timeout: postPatience, CheckRedirect: refuseRedirects}
+	// Under HTTP/2 a timeout would end only the request, and every later try would go down the same dead connection.
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, Protocols: new(http.Protocols), IdleConnTimeout: postPatience}
+	transport.Protocols.SetHTTP1(true)
+	client := &http.Client{Transport: transport, Timeout: postPatience, CheckRedirect: refuseRedirects}
+	if parsed.Scheme == "http" && !isLoopback(parsed.Hostname()) {
+		log.Warn("the entries and the headers will cross the network in the clear: give an https address")
+	}
 	return &Poster{url: address, header: all, client: client, log: log, bodyBytes: deliveryBytes}, nil
 }
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 // Failures counts the requests that got no 2xx.
 func (p *Poster) Failures() uint64 { return p.failures.Load() }
@@ -61,20 +72,24 @@ func (p *Poster) Deliver(ctx context.Context, lines []byte) error {
 	pause := firstPostPause
 	for len(lines) > 0 {
 		body := firstLines(lines, p.bodyBytes)
-		err := p.post(posting, body)
+		isOneLine := len(firstLines(body, 0)) == len(body)
+		var err error
+		if isOneLine {
+			err = p.postLine(posting, body)
+		} else {
+			err = p.post(posting, body)
+		}
 		if err == nil {
 			lines, pause = lines[len(body):], firstPostPause
 			p.bodyBytes = min(p.bodyBytes+p.bodyBytes/4+1, deliveryBytes) // one 413 must not slow a feed for good
 			continue
 		}
-		p.failures.Add(1)
-		refusal, _ := errors.AsType[*refusal](err)
-		if refusal != nil && refusal.status == http.StatusRequestEntityTooLarge && len(firstLines(body, 0)) < len(body) {
+		if mayBeTooLong(err) && !isOneLine {
 			p.bodyBytes = len(body) / 2
 			continue
 		}
 		wait := pause
-		if refusal != nil {
+		if refusal, isOne := errors.AsType[*refusal](err); isOne {
 			wait = min(max(wait, refusal.retryAfter), longestPostPause)
 		}
 		p.log.Warn("the receiver has not taken the lines, and will get them again", "error", err, "in", wait)
@@ -84,6 +99,41 @@ func (p *Poster) Deliver(ctx context.Context, lines []byte) error {
 		pause = min(2*pause, longestPostPause)
 	}
 	return nil
+}
+
+// postLine shortens a line that the receiver will not take, since any user of any host could otherwise stop the feed.
+//
+// A receiver may also refuse everything for a while. So a line stays short only if
+// the whole was refused both before and after the short one was taken.
+func (p *Poster) postLine(ctx context.Context, line []byte) error {
+	longest := shorten(line, deliveryBytes)
+	err := p.post(ctx, longest)
+	if !mayBeTooLong(err) || len(longest) <= shortestLine {
+		return err
+	}
+	err = p.post(ctx, longest)
+	if !mayBeTooLong(err) {
+		return err
+	}
+	for size := len(longest); mayBeTooLong(err) && size > shortestLine; {
+		size = max(size/2, shortestLine)
+		err = p.post(ctx, shorten(line, size))
+	}
+	if err != nil {
+		return err
+	}
+	if err := p.post(ctx, longest); !mayBeTooLong(err) {
+		return err
+	}
+	p.log.Warn("the receiver has taken a line only in a shortened form", "bytes", len(line))
+	return nil
+}
+
+// mayBeTooLong knows the statuses with which receivers refuse a long body, or a long line in one.
+func mayBeTooLong(err error) bool {
+	refusal, isOne := errors.AsType[*refusal](err)
+	statuses := []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}
+	return isOne && slices.Contains(statuses, refusal.status)
 }
 
 // firstLines returns as many whole lines as fit into a size, and at least one.
@@ -105,12 +155,21 @@ type refusal struct {
 func (r *refusal) Error() string { return fmt.Sprintf("status %d: %.200q", r.status, r.text) }
 
 func (p *Poster) post(ctx context.Context, body []byte) error {
+	err := p.request(ctx, body)
+	if err != nil {
+		p.failures.Add(1)
+	}
+	return err
+}
+
+func (p *Poster) request(ctx context.Context, body []byte) error {
 	// The transport may still be reading the body after it has returned an answer.
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url, bytes.NewReader(bytes.Clone(body)))
 	if err != nil {
 		return err
 	}
 	request.Header = p.header.Clone()
+	request.Host = cmp.Or(p.header.Get("Host"), request.Host) // the client ignores it among the others
 	response, err := p.client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return failure.Err // without the address, which may have a token

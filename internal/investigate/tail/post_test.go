@@ -2,11 +2,17 @@ package tail
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -102,5 +108,92 @@ func TestAStopAwaitsTheAnswerButTriesNoMore(t *testing.T) {
 				t.Errorf("with the status %d it ends in %v, after %d failures", status, err, p.Failures())
 			}
 		})
+	}
+}
+
+// longLine is an entry that JSON has made six times as long, with its exact bytes beside it.
+func longLine(characters int) string {
+	return `{"host":"web","life":1,"seq":7,"message":"é` + strings.Repeat(`\u0001`, characters) + `","message_base64":"/w=="}` + "\n"
+}
+
+func TestALineThatTheReceiverWillNotTakeComesShortened(t *testing.T) {
+	for _, c := range []struct{ limit, status int }{{deliveryBytes, 413}, {64 << 10, 413}, {shortestLine, 400}} {
+		var got []string
+		p := posterTo(t, io.Discard, func(_ *http.Request, body string) int {
+			if len(body) > deliveryBytes {
+				t.Fatalf("a body has %d bytes", len(body))
+			}
+			if len(body) > c.limit {
+				return c.status
+			}
+			got = slices.AppendSeq(got, strings.Lines(body))
+			return http.StatusOK
+		})
+		long := longLine(180_000)
+		if err := p.Deliver(t.Context(), []byte("{}\n"+long+"{}\n")); err != nil || len(got) != 3 {
+			t.Fatalf("%+v: %d lines have come (%v)", c, len(got), err)
+		}
+		var short struct {
+			Host, Message string
+			Life, Seq     int
+			From          int    `json:"shortened_from"`
+			Exact         string `json:"message_base64"`
+		}
+		err := json.Unmarshal([]byte(got[1]), &short)
+		isNamed := short.Host == "web" && short.Life == 1 && short.Seq == 7 && short.From == len(long)
+		if err != nil || !isNamed || short.Exact != "" || strings.TrimRight(short.Message, "\x01") != "é" || len(got[1]) < c.limit/3 {
+			t.Errorf("%+v: the line has %d bytes (%v): %.200s", c, len(got[1]), err, got[1])
+		}
+	}
+}
+
+func TestAReceiverThatRefusesAllForAWhileGetsEachLineWhole(t *testing.T) {
+	for refusals := range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			var last string
+			p := posterTo(t, io.Discard, func(_ *http.Request, body string) int {
+				if refusals--; refusals >= 0 {
+					return http.StatusRequestEntityTooLarge
+				}
+				last = body
+				return http.StatusOK
+			})
+			if err := p.Deliver(t.Context(), []byte(longLine(2000))); err != nil || last != longLine(2000) {
+				t.Errorf("the last body has %d bytes (%v)", len(last), err)
+			}
+		})
+	}
+}
+
+// The receiver offers HTTP/2, and never answers on its first connection.
+func TestATryAfterATimeoutTakesANewConnection(t *testing.T) {
+	var first atomic.Pointer[string]
+	isOver := make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if first.CompareAndSwap(nil, &request.RemoteAddr); *first.Load() == request.RemoteAddr {
+			<-isOver
+		}
+		if request.Host != "siem.example.net" {
+			t.Errorf("the request is for %s", request.Host)
+		}
+	}))
+	server.EnableHTTP2 = true
+	server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	server.StartTLS()
+	defer server.Close()
+	defer close(isOver)
+
+	p, err := NewPoster(server.URL, http.Header{"Host": {"siem.example.net"}}, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	trusted := x509.NewCertPool()
+	trusted.AddCert(server.Certificate())
+	p.client.Transport.(*http.Transport).TLSClientConfig = &tls.Config{RootCAs: trusted}
+	p.client.Timeout = 500 * time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := p.Deliver(ctx, []byte("{}\n")); err != nil {
+		t.Errorf("it has ended with %v, after %d failures", err, p.Failures())
 	}
 }

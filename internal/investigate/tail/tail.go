@@ -5,8 +5,8 @@
 //	rebuilding.go  a rebuild from its mark: for a long backlog, and for whatever is not plain
 //	extending.go   the batches after its mark, of hundreds of lives in one question
 //
-// ends.go asks the servers where the lives end, and plan.go chooses a reading by that. Both only decide when
-// something is read, so liars can at most delay a line. Lines and marks then travel together, through
+// ends.go asks the servers where the lives end, and plan.go and planned.go choose a reading by that.
+// They only decide when something is read, so liars can at most delay a line. Lines and marks then travel together, through
 // output.go, and cursor.go keeps a mark only once all lines before it are delivered.
 package tail
 
@@ -26,7 +26,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/glob"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
-	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -106,11 +105,10 @@ func (t *Tail) Follow(ctx context.Context) error {
 		return err
 	}
 	err := t.output.during(ctx, func(ctx context.Context) error {
-		listed, err := t.awaitCensus(ctx)
-		if err != nil {
+		if err := t.awaitCensus(ctx); err != nil {
 			return err
 		}
-		return newPlanner(t).run(ctx, slices.Concat(listed, t.cursor.lives()))
+		return newPlanner(t).run(ctx, t.cursor.lives())
 	})
 	if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ctx.Err())) {
 		return nil
@@ -129,35 +127,6 @@ func (t *Tail) checkGrantOpensNews() error {
 		return nil
 	}
 	return fmt.Errorf("the grant opens no epoch that began after %s, so there is nothing to follow: for what came before, give --once", until.UTC().Format(time.RFC3339))
-}
-
-// awaitCensus insists on seven servers only for a new cursor. A later census still has
-// the lives that have come and gone while the tail was down, of which no server claims an end.
-func (t *Tail) awaitCensus(ctx context.Context) ([]chain.Stream, error) {
-	for {
-		lives, _, err := t.takeCensus(ctx)
-		if err != nil || t.cursor.hasCensus() {
-			return lives, err
-		}
-		t.config.Log.Warn("waiting for seven servers to list their hosts: see 'shardwitness status'")
-		if err := sleep(ctx, censusPause); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// takeCensus returns the lives that exist, and whether seven servers have listed theirs.
-func (t *Tail) takeCensus(ctx context.Context) (lives []chain.Stream, isComplete bool, err error) {
-	lives, isComplete, err = t.config.Investigator.Lives(ctx, t.wants)
-	if err != nil {
-		return nil, false, err
-	}
-	isWhole := isComplete && t.config.Slice.Of == 0
-	if text, isUnmatched := t.hosts.Unmatched(gather.HostsOf(lives)); isUnmatched && isWhole {
-		t.config.Log.Warn("no host of that name has written yet", "hosts", text)
-	}
-	t.cursor.takeCensus(lives, isComplete)
-	return lives, isComplete, nil
 }
 
 // An Outcome says what a catching up has left out.
@@ -198,12 +167,12 @@ func (t *Tail) CatchUp(ctx context.Context, progress func(done, total int)) (*Ou
 
 	err := t.output.during(ctx, func(ctx context.Context) error {
 		began := time.Now()
-		listed, isComplete, err := t.takeCensus(ctx)
+		isComplete, err := t.takeCensus(ctx)
 		if err != nil {
 			return err
 		}
 		outcome.AwaitsServers = !isComplete
-		byHost := t.livesByHost(slices.Concat(listed, t.cursor.lives()))
+		byHost := t.livesByHost(t.cursor.lives())
 		hosts, untilFailure := errgroup.WithContext(ctx)
 		hosts.SetLimit(rebuildsAtOnce)
 		for _, host := range slices.Sorted(maps.Keys(byHost)) {
@@ -230,7 +199,7 @@ func (t *Tail) CatchUp(ctx context.Context, progress func(done, total int)) (*Ou
 func (t *Tail) livesByHost(streams []chain.Stream) map[string][]*life {
 	slices.SortFunc(streams, chain.Stream.Compare)
 	byHost := map[string][]*life{}
-	for _, stream := range slices.Compact(streams) {
+	for _, stream := range streams {
 		if t.wants(stream.Host) {
 			byHost[stream.Host] = append(byHost[stream.Host], t.newLife(stream))
 		}

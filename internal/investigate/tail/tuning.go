@@ -21,6 +21,7 @@ const (
 	refreshEvery    = 30 * time.Second
 	firstClaimsWait = 2 * time.Second
 	censusPause     = 2 * time.Second
+	censusEvery     = 10 * time.Minute
 )
 
 func periodFor(lives int, longest time.Duration) time.Duration {
@@ -69,6 +70,7 @@ const (
 	chunkBytes    = 64 << 10
 	chunkEntries  = 1 << 16 // so that the cursor moves even if nothing matches
 	deliveryBytes = 1 << 20
+	shortestLine  = 1 << 10 // that a receiver's refusals can cut one down to
 	saveEvery     = time.Second
 
 	postPatience     = time.Minute

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/census"
@@ -76,10 +78,30 @@ func (w *Watcher) askRetirements(ctx context.Context, server int) (map[chain.Str
 	})
 }
 
-// A list is where one server says that each host's last life ends.
+// A list is where one server says that each life ends.
 type list struct {
-	server int
-	heads  map[string]head
+	server    int
+	heads     map[string]head       // of the life that speaks for each host
+	outranked map[chain.Stream]head // of the others
+}
+
+// headOf returns the zero head if the list lacks the life.
+func (l list) headOf(stream chain.Stream) head {
+	if speaking := l.heads[stream.Host]; speaking.end.life == stream.Life {
+		return speaking
+	}
+	return l.outranked[stream]
+}
+
+func (l list) lives() iter.Seq[chain.Stream] {
+	return func(yield func(chain.Stream) bool) {
+		for name, speaking := range l.heads {
+			if !yield(speaking.stream(name)) {
+				return
+			}
+		}
+		maps.Keys(l.outranked)(yield)
+	}
 }
 
 func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
@@ -87,7 +109,7 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
 	if err != nil {
 		return list{}, err
 	}
-	heads := map[string]head{}
+	heads, outranked := map[string]head{}, map[chain.Stream]head{}
 	take := func(m *census.Head) {
 		if m.IsEmpty() {
 			return
@@ -103,12 +125,18 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
 		if retirements[m.Stream].epoch >= listed.end.Epoch {
 			listed.retired = listed.end
 		}
-		if listed.outranks(heads[m.Stream.Host]) {
-			heads[m.Stream.Host] = listed
+		other := heads[m.Stream.Host]
+		if !listed.outranks(other) {
+			outranked[m.Stream] = listed
+			return
+		}
+		heads[m.Stream.Host] = listed
+		if other.exists() {
+			outranked[other.stream(m.Stream.Host)] = other
 		}
 	}
 	_, err = census.ListReader{Head: take}.Ask(ctx, w.fetcher, server)
-	return list{server, heads}, err
+	return list{server, heads, outranked}, err
 }
 
 // askParts asks one server a part for each of some hosts. Each is given a frame with its host's place among them.
@@ -137,18 +165,22 @@ func (w *Watcher) askLongParts(ctx context.Context, server int, parts []wire.Par
 	return nil
 }
 
-// askEarlierHeads returns where one server says that each host ended so many epochs back.
-func (w *Watcher) askEarlierHeads(ctx context.Context, server int, hosts []*host, back uint32) ([]head, error) {
+type epochOfALife struct {
+	stream chain.Stream
+	epoch  uint32
+}
+
+// askEarlierHeads returns where one server says that some epochs end.
+func (w *Watcher) askEarlierHeads(ctx context.Context, server int, epochs []epochOfALife) ([]head, error) {
 	var parts []wire.Part
-	for _, h := range hosts {
-		epoch := h.end.Epoch - min(back, h.end.Epoch-1)
-		parts = append(parts, &wire.AskOutlines{Stream: h.stream(h.name), Epochs: chain.Only(epoch)})
+	for _, e := range epochs {
+		parts = append(parts, &wire.AskOutlines{Stream: e.stream, Epochs: chain.Only(e.epoch)})
 	}
-	heads := make([]head, len(hosts))
+	heads := make([]head, len(epochs))
 	return heads, w.askParts(ctx, server, parts, func(place int, f wire.Frame) error {
 		var m wire.Listed
 		if f.Kind == wire.KindListed && f.Decode(&m) == nil && len(m.Outline.Spans) > 0 {
-			heads[place] = headOf(hosts[place].end.life, &m.Outline)
+			heads[place] = headOf(epochs[place].stream.Life, &m.Outline)
 		}
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -18,7 +19,7 @@ import (
 type claimedEpoch struct {
 	*trail
 	chain.Outline
-	following uint32 // the next epoch that the server holds, or zero
+	following *claimedEpoch // the next that the server holds, or nil
 
 	checkpoint *chain.Checkpoint // verified; nil unless it was needed and shown
 }
@@ -32,20 +33,20 @@ func (e *claimedEpoch) lastSpan() *chain.Span { return &e.Spans[len(e.Spans)-1] 
 func (e *claimedEpoch) isOnePiece() bool { return len(e.Spans) == 1 && e.Spans[0].Indexes.First == 0 }
 
 func (e *claimedEpoch) turns() bool {
-	return e.lastSpan().End == chain.Turn && e.following == e.Epoch+1
+	return e.lastSpan().End == chain.Turn && e.following != nil && e.following.Epoch == e.Epoch+1
 }
 
 // read has a server show what is new of some trails.
-func (s *eventSearch) read(ctx context.Context, server int, trails []*trail) error {
-	trails = slices.Clone(trails)
+func (s *eventSearch) read(ctx context.Context, server int, readings []reading) error {
+	readings = slices.Clone(readings)
 	if place := slices.IndexFunc(s.lists, func(l list) bool { return l.server == server }); place >= 0 {
 		s.mu.Lock()
-		trails = slices.DeleteFunc(trails, func(t *trail) bool { return !t.mayHaveNews(s.lists[place].heads[t.stream.Host]) })
+		readings = slices.DeleteFunc(readings, func(r reading) bool { return !r.isRetry && !r.mayHaveNews(s.lists[place].headOf(r.stream)) })
 		s.mu.Unlock()
 	}
 	// What one server has shown is not asked of another. In different orders, they share the work.
-	rand.Shuffle(len(trails), func(i, j int) { trails[i], trails[j] = trails[j], trails[i] })
-	for some := range slices.Chunk(trails, partsAtOnce) {
+	rand.Shuffle(len(readings), func(i, j int) { readings[i], readings[j] = readings[j], readings[i] })
+	for some := range slices.Chunk(readings, partsAtOnce) {
 		epochs, err := s.askOutlines(ctx, server, some)
 		if err != nil {
 			return err
@@ -61,29 +62,49 @@ func (s *eventSearch) read(ctx context.Context, server int, trails []*trail) err
 	return nil
 }
 
-func (s *eventSearch) askOutlines(ctx context.Context, server int, trails []*trail) ([]*claimedEpoch, error) {
+func (s *eventSearch) askOutlines(ctx context.Context, server int, readings []reading) ([]*claimedEpoch, error) {
 	var parts []wire.Part
-	for _, t := range trails {
-		parts = append(parts, &wire.AskOutlines{Stream: t.stream, Epochs: t.window()})
+	for _, r := range readings {
+		parts = append(parts, &wire.AskOutlines{Stream: r.stream, Epochs: r.epochs})
 	}
-	claimed := make([][]*claimedEpoch, len(trails))
+	claimed := make([][]*claimedEpoch, len(readings))
+	cuts := make([]*wire.Cut, len(readings))
 	err := s.askLongParts(ctx, server, parts, epochsOfALook+framesOfAPart, func(place int, f wire.Frame) error {
+		if cut := new(wire.Cut); f.Kind == wire.KindCut && f.Decode(cut) == nil {
+			cuts[place] = cut
+		}
 		var m wire.Listed
-		if f.Kind != wire.KindListed || f.Decode(&m) != nil || len(m.Outline.Spans) == 0 || !trails[place].window().Has(m.Outline.Epoch) {
+		if f.Kind != wire.KindListed || f.Decode(&m) != nil || len(m.Outline.Spans) == 0 || !readings[place].epochs.Has(m.Outline.Epoch) {
 			return nil
 		}
+		m.Outline.Spans = summedUp(m.Outline.Spans)
+		e := &claimedEpoch{trail: readings[place].trail, Outline: m.Outline}
 		if earlier := claimed[place]; len(earlier) > 0 {
 			before := earlier[len(earlier)-1]
 			if m.Outline.Epoch <= before.Epoch {
 				return nil
 			}
-			before.following = m.Outline.Epoch
+			before.following = e
 		}
-		m.Outline.Spans = summedUp(m.Outline.Spans)
-		claimed[place] = append(claimed[place], &claimedEpoch{trail: trails[place], Outline: m.Outline})
+		claimed[place] = append(claimed[place], e)
 		return nil
 	})
+	for place, shown := range cuts {
+		if shown != nil {
+			s.takeCut(readings[place].trail, &shown.Cut)
+		}
+	}
 	return slices.Concat(claimed...), err
+}
+
+// takeCut needs no vote, since the authority signs a cut only for epochs that are older than the retention.
+func (s *eventSearch) takeCut(t *trail, cut *trust.Cut) {
+	if chain.StreamOf(cut) != t.stream || cut.Verify(s.client.Cluster()) != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.passExpired(cut.FirstKept())
 }
 
 // summedUp bounds the memory of a liar's outline. Of several spans it keeps the last, and one that stands for the others.
@@ -95,11 +116,11 @@ func summedUp(spans []chain.Span) []chain.Span {
 	return []chain.Span{{Eventful: isEventful}, spans[len(spans)-1]}
 }
 
-// selectEpochs returns those for which a question about their facts has the answer yes.
+// selectEpochs returns the unread ones for which a question about their facts has the answer yes.
 func (s *eventSearch) selectEpochs(epochs []*claimedEpoch, isWanted func(*claimedEpoch, *epochFacts) bool) []*claimedEpoch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(epochs), func(e *claimedEpoch) bool { return !isWanted(e, e.factsOf(e.Epoch)) })
+	return slices.DeleteFunc(slices.Clone(epochs), func(e *claimedEpoch) bool { return !e.isUnread(e.Epoch) || !isWanted(e, e.factsOf(e.Epoch)) })
 }
 
 // findTrouble reads the headers of each eventful epoch, as far as the first that is troubled and signed.
@@ -123,7 +144,8 @@ func (s *eventSearch) findTrouble(ctx context.Context, server int, epochs []*cla
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if header.Troubled && header.SignedUnder(e.checkpoint, e.checkpoint.Hash()) {
+			isNews := e.Epoch != e.old.Epoch || header.Index > e.old.Index
+			if header.Troubled && isNews && header.SignedUnder(e.checkpoint, e.checkpoint.Hash()) {
 				s.takeTrouble(e, header.MaxTime)
 				return wire.ErrEnough
 			}
@@ -156,17 +178,17 @@ func (s *eventSearch) takeTrouble(e *claimedEpoch, at int64) {
 // that follows names the last part by its hash, so its signature vouches for that part too.
 func (s *eventSearch) findStarts(ctx context.Context, server int, epochs []*claimedEpoch) error {
 	epochs = s.selectEpochs(epochs, func(e *claimedEpoch, facts *epochFacts) bool {
-		return e.following != 0 && !e.turns() && facts.lastPart == chain.Hash{}
+		return e.following != nil && !e.turns() && facts.lastPart == chain.Hash{}
 	})
 	var checkpoints, lastParts []wire.Part
 	for _, e := range epochs {
 		last := chain.Only(e.lastSpan().Indexes.Last)
-		checkpoints = append(checkpoints, &wire.Fetch{Stream: e.stream, Epochs: chain.Only(e.following), Indexes: chain.Only(0), Want: wire.Checkpoints})
+		checkpoints = append(checkpoints, &wire.Fetch{Stream: e.stream, Epochs: chain.Only(e.following.Epoch), Indexes: chain.Only(0), Want: wire.Checkpoints})
 		lastParts = append(lastParts, &wire.Fetch{Stream: e.stream, Epochs: chain.Only(e.Epoch), Indexes: last, Want: wire.Checkpoints | wire.Headers})
 	}
 	starts := make([]*chain.Checkpoint, len(epochs))
 	err := s.askParts(ctx, server, checkpoints, func(place int, f wire.Frame) error {
-		starts[place] = cmp.Or(starts[place], s.signedCheckpoint(f, epochs[place].stream, epochs[place].following))
+		starts[place] = cmp.Or(starts[place], s.signedCheckpoint(f, epochs[place].stream, epochs[place].following.Epoch))
 		return nil
 	})
 	if err != nil {
@@ -204,14 +226,14 @@ func (s *eventSearch) takeStart(e *claimedEpoch, start *chain.Checkpoint, last *
 	facts.lastPart = start.PrevBatch
 	switch {
 	case last.EndsRun():
-		s.tell(e.stream, Restarted, start.Time)
+		facts.restart.start = start
 	case last.End == chain.More:
 		s.tell(e.stream, Crashed, start.Time)
 	}
 	// What is left is a turn, or the stop for a freeze, which is troubled (R25).
 }
 
-// tell is for a caller that holds s.mu.
+// tell is for a caller that holds s.mu, unless no question is under way.
 func (s *eventSearch) tell(stream chain.Stream, kind EventKind, at int64) {
 	s.found = append(s.found, Event{Host: stream.Host, Life: stream.Life, Kind: kind, At: verdict.TimeOf(at)})
 }
@@ -222,8 +244,13 @@ func (s *eventSearch) noteGiven(server int, epochs []*claimedEpoch) {
 	defer s.mu.Unlock()
 	for _, e := range epochs {
 		facts := e.factsOf(e.Epoch)
-		reachesEnd := e.turns() || e.following != 0 && e.lastSpan().Tip == facts.lastPart
-		if e.isOnePiece() && reachesEnd {
+		if e.following == nil {
+			continue
+		}
+		facts.restart.hear(server, e.following)
+		reachesEnd := e.turns() || e.lastSpan().Tip == facts.lastPart
+		isSearched := !e.isEventful() || facts.isTroubled || facts.searched[server] == e.lastSpan().Tip
+		if e.isOnePiece() && reachesEnd && isSearched {
 			facts.givenBy = facts.givenBy.With(server)
 		}
 	}

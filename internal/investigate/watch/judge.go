@@ -38,7 +38,7 @@ func (c count) compare(d count) int {
 	return cmp.Or(cmp.Compare(c.life, d.life), cmp.Compare(c.nextSeq, d.nextSeq))
 }
 
-// A head is where a host's last life ends. The zero head is that of a host of which nothing is held.
+// A head is where one of a host's lives ends. The zero head is that of a host of which nothing is held.
 type head struct {
 	end         place
 	plainStop   place // the end, if that is a stop without trouble, and so not one for a freeze
@@ -51,9 +51,10 @@ type head struct {
 	orderedToStop uint32 // the life, if the authority has stopped it, which is a revocation (R50)
 
 	// Only in one server's claim.
-	endsInStop bool // of either kind
-	isEventful bool // its last epoch is
-	isClosed   bool // the authority has ordered that nobody may write this life
+	opened     int64 // the earliest time that the host claims in its last epoch
+	endsInStop bool  // of either kind
+	isEventful bool  // its last epoch is
+	isClosed   bool  // the authority has ordered that nobody may write this life
 }
 
 func headOf(life uint32, outline *chain.Outline) head {
@@ -63,6 +64,7 @@ func headOf(life uint32, outline *chain.Outline) head {
 		entries:     count{life, last.NextSeq},
 		beforeEpoch: count{life, outline.Spans[0].FirstSeq},
 		received:    outline.Received,
+		opened:      outline.Spans[0].MinTime,
 	}
 	h.isEventful = slices.ContainsFunc(outline.Spans, func(s chain.Span) bool { return s.Eventful })
 	h.endsInStop = last.End == chain.Stop

@@ -20,8 +20,8 @@ const (
 	// outvotedOfAList are asked about in one look. If there are more, each look takes others.
 	outvotedOfAList = 128
 
-	// epochsOfALook are read of one host for events. A longer backlog takes several looks.
+	// epochsOfALook are read of one life for events. A longer backlog takes several looks.
 	epochsOfALook = 64
-	// epochPatience is how long an epoch is asked for again, while fewer than four servers give all of it.
-	epochPatience = 10 * time.Minute
+	// mostUnread bounds the runs of epochs that are asked for again, of one life. Beyond it, the oldest are given up.
+	mostUnread = 64
 )

@@ -60,9 +60,15 @@ type Watcher struct {
 	fetcher  *fetch.Fetcher
 	gatherer *gather.Gatherer
 	hosts    map[string]*host
-	revoked  map[chain.Stream]bool   // the lives that were found to be so
-	lists    []list                  // of the last look
-	trails   map[chain.Stream]*trail // nil until events are first asked for
+	revoked  map[chain.Stream]bool // the lives that were found to be so
+	lists    []list                // of the last look
+
+	trails      map[chain.Stream]*trail
+	since       time.Time // what servers had received by then is no news
+	lookedAt    time.Time // when the last look began
+	listedAt    time.Time // every life that four servers listed by then has a trail
+	hasLooked   bool      // in this run, or in one whose cursor it has
+	isFirstLook bool
 }
 
 // A host is what a watcher remembers. One that the servers no longer list stays, and so falls silent, unless it was retired.
@@ -79,6 +85,7 @@ type host struct {
 
 // New returns a watcher, which must be closed.
 func New(client *wire.Client, limits Limits) *Watcher {
+	now := time.Now()
 	return &Watcher{
 		Limits:   limits,
 		client:   client,
@@ -86,6 +93,9 @@ func New(client *wire.Client, limits Limits) *Watcher {
 		gatherer: gather.New(client, patience),
 		hosts:    map[string]*host{},
 		revoked:  map[chain.Stream]bool{},
+		trails:   map[chain.Stream]*trail{},
+		since:    now,
+		listedAt: now,
 	}
 }
 
@@ -99,6 +109,7 @@ func (w *Watcher) Close() {
 func (w *Watcher) Look(ctx context.Context, inventory []string) ([]Status, error) {
 	w.client.Refresh(ctx)
 	now := time.Now()
+	w.isFirstLook, w.hasLooked, w.lookedAt = !w.hasLooked, true, now
 	if err := w.findHeads(ctx, now); err != nil {
 		return nil, err
 	}
@@ -262,8 +273,12 @@ func (w *Watcher) findLastEntries(ctx context.Context, now time.Time) error {
 func (w *Watcher) dateLastEntries(ctx context.Context, hosts []*host, now time.Time) error {
 	const furthest = 1 << 29
 	for back := uint32(min(w.QuietAfter/time.Minute+2, furthest)); len(hosts) > 0; back = min(4*back, furthest) {
+		var epochs []epochOfALife
+		for _, h := range hosts {
+			epochs = append(epochs, epochOfALife{h.stream(h.name), h.end.Epoch - min(back, h.end.Epoch-1)})
+		}
 		answers, err := askServers(ctx, func(ctx context.Context, server int) ([]head, error) {
-			return w.askEarlierHeads(ctx, server, hosts, back)
+			return w.askEarlierHeads(ctx, server, epochs)
 		})
 		if err != nil {
 			return err

@@ -76,6 +76,9 @@ func (l *lifeFold) seeTime(now int64, isEntry bool) {
 		}
 		l.record.span.Last = max(l.record.span.Last, now)
 	}
+	if now >= l.window.Since {
+		l.enterWindow()
+	}
 	l.place.time = now
 	l.edges.seeTime(now)
 }

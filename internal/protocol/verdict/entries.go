@@ -90,7 +90,7 @@ func (l *lifeFold) takeRun(br *proof.Branch, b *proof.Batch, entries []chain.Ent
 // takeEntry takes an entry whose tag has passed. Out is its template.
 func (l *lifeFold) takeEntry(e *chain.Entry, out *Entry, receipts *proof.Receipts) error {
 	l.seeTime(e.Time, true)
-	if !claimsWindow(&l.window, e) {
+	if !l.isAskedFor(e) {
 		return nil
 	}
 	out.fill(e)

@@ -56,8 +56,9 @@ type rebuilding struct {
 	began         chain.Position // where the mark was
 	hole          []Finding      // all that was found where the telling has stopped; nil until it has
 	barred        barredEpochs
-	hasHole       bool // see HasHole
-	awaitsServers bool // see AwaitsServers
+	passed        []Finding // of a rebuild that has ended before its window: see passedOnAWrongClock
+	hasHole       bool      // see HasHole
+	awaitsServers bool      // see AwaitsServers
 }
 
 // barredEpochs follow each other, and lie outside the grant (R40).
@@ -74,7 +75,7 @@ func NewFollower(from Mark) *Follower { return &Follower{mark: from} }
 func (f *Follower) Mark() Mark { return f.mark }
 
 func (f *Follower) beginRebuild() {
-	f.tip = nil
+	f.tip, f.anchor = nil, anchor{}
 	f.rebuilding = rebuilding{began: f.mark.Position()}
 }
 
@@ -103,6 +104,9 @@ func (f *Follower) takePlace(l *lifeFold) error {
 	beginsLife := at == chain.Position{Epoch: l.record.firstEpoch} && l.record.span.FromStart
 	if beginsLife && l.number > 1 && l.edges.entered {
 		l.report(Finding{Kind: NewLife, Life: l.number, First: 1, Detail: sayNewLife})
+	}
+	if f.anchor.epoch != 0 && at.Compare(f.anchor.end) >= 0 {
+		l.enterWindow()
 	}
 	// A mark before the window would have a later reading tell what was not asked for.
 	if !f.tellFindings(l) || !l.edges.entered {
@@ -202,6 +206,9 @@ func (f *Follower) keepTip(l *lifeFold) {
 	if hasMovedOn || len(l.purges) > 0 || l.place.position.Compare(f.mark.Position()) < 0 {
 		return
 	}
+	if passed, isAny := l.passedOnAWrongClock(); isAny {
+		f.passed = []Finding{passed}
+	}
 	params := *l.params
 	params.Question.Window = chain.Whole
 	tip := newLifeFold(&params, l.options, &outcome{findings: newFindings()}, l.number, l.attested)
@@ -234,7 +241,13 @@ func (f *Follower) Conclude(report *Report, isLast bool) (beyond Verdict, mustRe
 	found = slices.DeleteFunc(slices.Clone(found), func(finding Finding) bool { return !finding.isAboutWhatIsMissing() })
 	beyond = Intact
 	for i, finding := range found {
-		beyond = beyond.Worse(finding.Kind.Verdict())
+		// A purge is final. It counts when it is told, and must not hide an outage from every later run.
+		if finding.Kind != Purged {
+			beyond = beyond.Worse(finding.Kind.Verdict())
+		}
+		if finding.Life != 0 && finding.LastMissing() == 0 {
+			found[i].First = max(finding.First, f.mark.Next) // what has been told is not missing
+		}
 		if f.isBarredEnd(finding) {
 			// With a last number it would be a new finding whenever the host has written more.
 			found[i].Detail, found[i].Last = sayBarredEnd, 0
@@ -248,6 +261,9 @@ func (f *Follower) Conclude(report *Report, isLast bool) (beyond Verdict, mustRe
 		if beyond == Incomplete {
 			f.tip = nil
 		} else {
+			for _, finding := range f.passed {
+				f.tell(finding)
+			}
 			f.moveMark(&f.tip.place)
 		}
 	}

@@ -45,16 +45,11 @@ func (l *lifeFold) mayBeginWith(br *proof.Branch) bool {
 	return c.Time < l.window.Since && isSaved && recording.Anchors(witnessedAt, l.window.Since)
 }
 
-// leaveWindow follows each extension. A start in time counts only for what the servers had when the follower began.
-func (f *Follower) leaveWindow() error {
-	l := f.tip
-	hasPassedStart := l.edges.entered || l.place.position.Compare(f.anchor.end) >= 0
-	if l.window.Since == math.MinInt64 || !hasPassedStart {
-		return nil
+// leaveWindow follows each extension. Once the first place is found, the fold goes on without a start in time.
+func (f *Follower) leaveWindow() {
+	if l := f.tip; l.window.Since != math.MinInt64 && l.edges.entered {
+		f.keepTip(l)
 	}
-	f.keepTip(l)
-	f.moveMark(&l.place)
-	return f.To.Reached(f.mark)
 }
 
 // A Tip says where a life goes on.
@@ -111,7 +106,8 @@ func (f *Follower) Extend(e *proof.SignedEpoch) error {
 	if err != nil {
 		return err
 	}
-	return f.leaveWindow()
+	f.leaveWindow()
+	return nil
 }
 
 func (l *lifeFold) isContinuedBy(br *proof.Branch, tip Tip) bool {

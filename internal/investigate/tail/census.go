@@ -1,0 +1,56 @@
+package tail
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/investigate/gather"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// This file has the servers list their lives, so that one which has come and gone unseen is named too.
+
+// unlistedHosts stands for the host in a finding about lives that nobody names any more.
+const unlistedHosts = "*"
+
+// awaitCensus insists on seven servers only for a new cursor.
+func (t *Tail) awaitCensus(ctx context.Context) error {
+	for {
+		if _, err := t.takeCensus(ctx); err != nil || t.cursor.hasCensus() {
+			return err
+		}
+		t.config.Log.Warn("waiting for seven servers to list their hosts: see 'shardwitness status'")
+		if err := sleep(ctx, censusPause); err != nil {
+			return err
+		}
+	}
+}
+
+// takeCensus gives the cursor the lives that exist, and reports whether seven servers have listed theirs.
+func (t *Tail) takeCensus(ctx context.Context) (isComplete bool, err error) {
+	began := time.Now()
+	list, err := t.config.Investigator.Lives(ctx, t.wants)
+	if err != nil {
+		return false, err
+	}
+	t.cursor.takeCensus(list.Lives, list.IsComplete)
+	if !list.IsComplete {
+		return false, nil
+	}
+	if text, isUnmatched := t.hosts.Unmatched(gather.HostsOf(list.Lives)); isUnmatched && t.config.Slice.Of == 0 {
+		t.config.Log.Warn("no host of that name has written yet", "hosts", text)
+	}
+	return true, t.output.send(ctx, &chunk{lines: t.nameLeftOut(list.LeftOutUpTo), listedAt: began})
+}
+
+// nameLeftOut returns a finding if a life may have written, expired and left the lists, all since the last census (R33).
+func (t *Tail) nameLeftOut(upTo time.Time) (lines []byte) {
+	since := t.cursor.listedAt()
+	if since.After(upTo) {
+		return nil
+	}
+	finding := rebuild.Finding{Kind: rebuild.Expired, Detail: fleet.SayLeftOut(upTo), Since: since, Until: upTo}
+	t.counts.addFinding(finding.Kind)
+	return t.config.NewEncoder().AppendFinding(nil, unlistedHosts, finding)
+}
