@@ -177,6 +177,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [one-account-for-waiting.md](one-account-for-waiting.md) | How the sum of a rebuild's waits is bounded, and what a run does while it has time and when it has none | Stands |
 | [one-allowance.md](one-allowance.md) | What liars may cost a round, and why a slow honest server cannot be told from them | Stands |
 | [parts.md](parts.md) | Questions of many parts, and one fetcher that asks them | Stands |
+| [readers-remember-little.md](readers-remember-little.md) | Why a reader keeps only how far it has told each life, and which of its defaults and limits stay | Stands |
 | [rebuild-all-cores.md](rebuild-all-cores.md) | What the servers cost a long rebuild | Stands |
 | [rebuild-at-a-distance.md](rebuild-at-a-distance.md) | How much a rebuild keeps in flight, and what JSON shows of a binary entry | Stands |
 | [rebuild-head-start.md](rebuild-head-start.md) | How the waits of R35 overlap with other work, and why the work for each entry did not fall | Stands |

@@ -18,6 +18,7 @@ A watcher has no findings, since three liars could raise one by withholding an e
 
 `TestATailAndAWatcherTellWhatARebuildFinds` holds both against a plain rebuild, under seeded histories of lives, purges, cuts, clocks, liars, outages and restarts.
 On its first run it found a form that no tester had: [a new life with a slow clock, and a tail that began in an outage](bugs/tail-passed-entries-of-a-slow-clock.md).
+Seed 9 then showed that a list in ten minutes was not enough: until then, the tail said that it had caught up.
 
 ## The options
 
@@ -43,4 +44,4 @@ Events need no such condition, since one signature shows them.
   A single program that logs nothing looks the same whether it is idle or silenced.
 - **`--post` takes `http://`.** That is no default: somebody has typed it, and receivers on a private network often have nothing else. Beyond the loopback, `tail` says at its start that the entries travel in the clear.
 
-`tail --once` without `--since` or a cursor is now refused, since its exit code 0 said nothing.
+`tail --once` without `--since` or a cursor is now refused, since its exit code 0 said nothing. Without a cursor, a name that fits no host gives 5 in the place of 0.

@@ -210,6 +210,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [farthest-time-overflowed.md](farthest-time-overflowed.md) | A request with a very distant end returned no entries |
 | [fast-clock-before-the-first-receipts.md](fast-clock-before-the-first-receipts.md) | A fast clock still hid a stop of a host that had carried no receipts |
 | [fast-clock-behind-held-receipts.md](fast-clock-behind-held-receipts.md) | A fast clock hid a stop from a rebuild that had read no receipts |
+| [feed-kept-a-dead-connection.md](feed-kept-a-dead-connection.md) | `tail --post` sent every try down one dead connection |
+| [feed-misread-its-headers.md](feed-misread-its-headers.md) | `--post-headers` misread files in silence |
 | [finding-mangles-a-name.md](finding-mangles-a-name.md) | A finding did not say which log it was about, if the names were not in ASCII |
 | [findings-claim-unknown-losses.md](findings-claim-unknown-losses.md) | Findings claimed losses that nobody could know of |
 | [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Harmless changes of a folder can give findings |
@@ -330,6 +332,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [journal-namespaces-unread.md](journal-namespaces-unread.md) | Journal namespaces were never read, and nothing said so |
 | [journal-of-newer-systemd.md](journal-of-newer-systemd.md) | With systemd 254 and later, boots and flushes gave false findings and repeats |
 | [journal-record-uploaded-again.md](journal-record-uploaded-again.md) | A journal record that was uploaded again could be repeated without a finding |
+| [journald-dropped-the-record-of-a-read.md](journald-dropped-the-record-of-a-read.md) | journald dropped the record of a read, and the watcher's lines |
 | [journald-restart-passes-for-a-boots-start.md](journald-restart-passes-for-a-boots-start.md) | A restart of journald hid that a boot's first records were gone |
 | [judges-excuse-broken-promises.md](judges-excuse-broken-promises.md) | The judges of the promise check and of the simulator excused broken promises |
 | [junk-that-was-never-fetched.md](junk-that-was-never-fetched.md) | Repair called batches junk that it had not asked for |
@@ -473,6 +476,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [one-batch-a-minute-behind-a-hostile-relay.md](one-batch-a-minute-behind-a-hostile-relay.md) | A host can save only one batch a minute behind a hostile relay |
 | [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [one-long-line-stopped-a-feed.md](one-long-line-stopped-a-feed.md) | One long line stopped a whole feed for good |
 | [one-odd-value-costs-an-array.md](one-odd-value-costs-an-array.md) | One `NaN` cost all 6,000 records of a posted array |
 | [one-reset-taints-equal-requests.md](one-reset-taints-equal-requests.md) | One reset connection gave every later equal request a finding |
 | [one-schedule-hangs.md](one-schedule-hangs.md) | The simulator said that a schedule's clock stood still, although it ran |
@@ -500,6 +504,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [paused-machine-was-intact.md](paused-machine-was-intact.md) | A window that ended in a pause of the machine, or in a misdated stop, was intact |
 | [paused-rebuild-calls-servers-silent.md](paused-rebuild-calls-servers-silent.md) | A rebuild that was paused during its start called ready servers silent |
 | [peer-check.md](peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
+| [piped-feed-lost-lines.md](piped-feed-lost-lines.md) | A piped `tail` lost the lines that were in the pipe when its reader died |
 | [pipelined-requests-vanish-after-expect.md](pipelined-requests-vanish-after-expect.md) | Pipelined requests with `Expect: 100-continue` were lost without a finding |
 | [pipelined-requests-vanish.md](pipelined-requests-vanish.md) | The pipelined requests of a client that left were lost without a finding |
 | [position-spooled-before-its-note.md](position-spooled-before-its-note.md) | A position was spooled past a loss before its note was |
@@ -586,6 +591,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot left no finding |
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [renamed-log-keeps-its-name.md](renamed-log-keeps-its-name.md) | A log that was renamed within a pattern kept its old name |
+| [renewed-grant-failed-tail.md](renewed-grant-failed-tail.md) | The advised renewal of a grant made `tail --once` fail for good |
 | [repair-floods-a-narrow-link.md](repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
 | [repair-stalls-on-a-narrow-link.md](repair-stalls-on-a-narrow-link.md) | Repair of a large epoch over a very narrow link stopped short of its end |
 | [repaired-entries-outlive-their-cut.md](repaired-entries-outlive-their-cut.md) | Repaired entries stay in the files after their cut |
@@ -621,6 +627,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [results-can-still-overwrite-files.md](results-can-still-overwrite-files.md) | A report could overwrite the cluster file or the investigator's keys, and the Python verifier's could overwrite anything |
 | [results-lost-in-a-power-cut.md](results-lost-in-a-power-cut.md) | A power cut could empty the evidence of a rebuild that had succeeded |
 | [results-synced-too-late-or-not-at-all.md](results-synced-too-late-or-not-at-all.md) | Some results were still not synced, and a kill during the sync left hidden evidence |
+| [resumed-feed-joined-two-lines.md](resumed-feed-joined-two-lines.md) | A feed that resumed into a file spoiled one entry |
 | [resumed-rebuild-kept-an-absence.md](resumed-rebuild-kept-an-absence.md) | A repeated `rebuild --all` said that a host with entries did not exist |
 | [resumed-round-ignores-apart.md](resumed-round-ignores-apart.md) | A resumed round kept a host whose entries apart were gone |
 | [retired-keys-in-a-window.md](retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
@@ -771,6 +778,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [suspended-purge-leaves-a-thiefs-epoch.md](suspended-purge-leaves-a-thiefs-epoch.md) | A purge that was suspended half way could leave a thief's epoch valid |
 | [syslog-lost-at-stop.md](syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
 | [table-of-another-history.md](table-of-another-history.md) | A table from a backup can take the place of one of the catalogue's |
+| [tail-hid-a-life-after-a-purge.md](tail-hid-a-life-after-a-purge.md) | After a purge, a running `tail` never showed the host's next life |
+| [tail-omitted-an-unlisted-life.md](tail-omitted-an-unlisted-life.md) | `tail` said nothing of a life that had expired and was no longer listed |
+| [tail-passed-entries-of-a-slow-clock.md](tail-passed-entries-of-a-slow-clock.md) | `tail` passed over entries that were sealed while the clock was set back |
 | [taken-port-stops-start.md](taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
 | [test-counts-epochs-of-a-late-stop.md](test-counts-epochs-of-a-late-stop.md) | A test of epochs needed servers that answer within five seconds |
 | [test-of-a-flood-needs-a-quick-disk.md](test-of-a-flood-needs-a-quick-disk.md) | A flood and a slow sync made the stream call an input unreadable |
@@ -826,9 +836,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [wait-succeeds-past-a-hole.md](wait-succeeds-past-a-hole.md) | Go's `Wait` and `Close` succeeded past entries that were not saved |
 | [waiting-clients-get-503.md](waiting-clients-get-503.md) | Clients that waited with a closed sending side got 503, or false findings |
 | [waiting-emitter-exits-0.md](waiting-emitter-exits-0.md) | An emitter that waited for an enrollment exited with 0, whatever it had left unsaved |
+| [watch-begun-in-an-outage.md](watch-begun-in-an-outage.md) | A watcher that began in an outage missed what was saved when that ended |
 | [watch-believed-servers-that-are-behind.md](watch-believed-servers-that-are-behind.md) | `watch` left out a host on the word of servers that were catching up |
+| [watch-followed-one-life.md](watch-followed-one-life.md) | `watch` had events of only one life of a host, and read an earlier one again from its start |
+| [watch-gave-up-on-a-backlog.md](watch-gave-up-on-a-backlog.md) | `watch` gave up on a backlog after ten minutes, and forgot all at a restart |
 | [watch-missed-a-crash-loop.md](watch-missed-a-crash-loop.md) | `watch --once` called a crash loop `running` |
 | [watch-misses-a-stop-on-three-holders.md](watch-misses-a-stop-on-three-holders.md) | The watcher showed a stopped host as `running` while only three honest holders answered |
+| [watch-told-one-restart-too-many.md](watch-told-one-restart-too-many.md) | `watch` told of two restarts for one |
 | [watchers-key-takes-an-investigators-places.md](watchers-key-takes-an-investigators-places.md) | A watcher's key had an investigator's places at a server |
 | [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turned a killed host's later windows from open into intact |
 | [whole-rebuild-misses-held-entries.md](whole-rebuild-misses-held-entries.md) | A whole rebuild called held entries deleted, and a narrower one returned them |

@@ -9,7 +9,7 @@ Fixed.
 **Cause.** The date up to which lists leave lives out was a getter, which `tail` never called. And a running tail found new lives only by their ends, which a life that is cut whole does not have.
 
 **Fix.** That date comes with each list of lives. The cursor keeps the time of its last complete list, and the names in it. If the date reaches that time, an `expired` finding for the host `*` is delivered before the time moves on.
-A running tail lists the lives every ten minutes. A cursor of 7989df8b lacks the new time, and its `complete_up_to` stands in.
+A running tail takes a life that four servers name, even without an end, and lists the lives every ten minutes. A cursor of 7989df8b lacks the new time, and its `complete_up_to` stands in.
 
 **Cost.** One more list from each server in ten minutes, and a new field in the cursor, which earlier releases ignore.
 

@@ -166,10 +166,11 @@ func TestATailSaysOnceThatLivesAreNoLongerListed(t *testing.T) {
 func TestARunningTailNamesALifeThatHasComeAndGoneUnseen(t *testing.T) {
 	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
 		s.startAll(t)
-		f := s.newFeed(t).start(t)
+		h := s.host("web")
+		f := s.newFeed(t, h.name()).start(t) // so it asks for statements, and not for lists
 		f.hasAfter(t, time.Second, "")
 		f.v.hears(everyone, down)
-		s.publish(t, s.host("web").usual(t).CutWhole(), everyone)
+		s.publish(t, h.usual(t).CutWhole(), everyone)
 		time.Sleep(10 * time.Minute)
 		f.v.hears(everyone, nil)
 		f.hasAfter(t, time.Minute, "expired 1-60")

@@ -2,10 +2,12 @@ package tail
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -30,16 +32,19 @@ func (t *Tail) awaitCensus(ctx context.Context) error {
 // takeCensus gives the cursor the lives that exist, and reports whether seven servers have listed theirs.
 func (t *Tail) takeCensus(ctx context.Context) (isComplete bool, err error) {
 	began := time.Now()
-	list, err := t.config.Investigator.Lives(ctx, t.wants)
+	list, err := t.config.Investigator.Lives(ctx, t.hosts.Matches)
 	if err != nil {
 		return false, err
 	}
-	t.cursor.takeCensus(list.Lives, list.IsComplete)
+	named := slices.Clone(list.Lives) // in any slice
+	wanted := slices.DeleteFunc(list.Lives, func(life chain.Stream) bool { return !t.wants(life.Host) })
+	t.cursor.takeCensus(wanted, list.IsComplete)
 	if !list.IsComplete {
 		return false, nil
 	}
-	if text, isUnmatched := t.hosts.Unmatched(gather.HostsOf(list.Lives)); isUnmatched && t.config.Slice.Of == 0 {
+	if text, isUnmatched := t.hosts.Unmatched(gather.HostsOf(named)); isUnmatched {
 		t.config.Log.Warn("no host of that name has written yet", "hosts", text)
+		t.hasUnknownHost = true
 	}
 	return true, t.output.send(ctx, &chunk{lines: t.nameLeftOut(list.LeftOutUpTo), listedAt: began})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/glob"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -198,6 +199,19 @@ func (l *look) endOf(stream chain.Stream) chain.Position {
 	}
 	slices.SortFunc(ends[:], chain.Position.Compare)
 	return ends[disperse.Servers-disperse.Needed]
+}
+
+// isNamed reports whether four servers speak of a life, even if they have nothing left of it.
+func (l *look) isNamed(stream chain.Stream) bool {
+	var namers disperse.Set
+	for server, all := range l.byServer {
+		for _, c := range all {
+			if _, isThere := c.ends[stream]; isThere {
+				namers = namers.With(server)
+			}
+		}
+	}
+	return quorum.Believed(namers)
 }
 
 // streams yields, with repeats, at least the lives that four servers claim. Those are among the

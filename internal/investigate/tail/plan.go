@@ -90,7 +90,7 @@ func (p *planner) keepFresh(ctx context.Context) error {
 	}
 }
 
-// keepListing finds the lives of which no server claims an end, since they have come and gone while the tail was held up.
+// keepListing finds the lives that no claim names, since they have come and gone while the tail was held up.
 func (p *planner) keepListing(ctx context.Context) error {
 	for {
 		if err := sleep(ctx, refreshEvery); err != nil {
@@ -199,7 +199,7 @@ func (p *planner) findNewLives(look *look, now time.Time) {
 		p.add(stream, now)
 	}
 	for stream := range look.streams() {
-		if p.lives[stream] == nil && stream.Life != 0 && look.endOf(stream).Epoch != 0 {
+		if p.lives[stream] == nil && stream.Life != 0 && look.isNamed(stream) {
 			addAfterOthers(stream)
 		}
 	}

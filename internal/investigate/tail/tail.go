@@ -64,6 +64,8 @@ type Tail struct {
 	rebuilds      chan struct{} // has a place for each that may run
 	rebuildsAhead atomic.Int64  // that run, or wait for a place
 
+	hasUnknownHost bool // a name or a glob has fitted no host in some census
+
 	counts counts
 	status atomic.Pointer[Status]
 }
@@ -134,6 +136,8 @@ type Outcome struct {
 	IsDamaged     bool
 	AwaitsServers bool     // those that are away may have more
 	Barred        []string // the hosts with epochs that the grant's dates do not open, in no order
+	// HasUnknownHost means that a name or a glob fits no host. With a cursor that is no fault, since a later run takes all of such a host.
+	HasUnknownHost bool
 }
 
 // Verdict is that which a rebuild would give, but never open.
@@ -143,6 +147,8 @@ func (o *Outcome) Verdict() rebuild.Verdict {
 		return rebuild.Damaged
 	case o.AwaitsServers || len(o.Barred) > 0:
 		return rebuild.Incomplete
+	case o.HasUnknownHost:
+		return rebuild.Absent
 	}
 	return rebuild.Intact
 }
@@ -172,6 +178,7 @@ func (t *Tail) CatchUp(ctx context.Context, progress func(done, total int)) (*Ou
 			return err
 		}
 		outcome.AwaitsServers = !isComplete
+		outcome.HasUnknownHost = t.hasUnknownHost && t.config.CursorDir == ""
 		byHost := t.livesByHost(t.cursor.lives())
 		hosts, untilFailure := errgroup.WithContext(ctx)
 		hosts.SetLimit(rebuildsAtOnce)
