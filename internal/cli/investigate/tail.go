@@ -54,8 +54,9 @@ output, again and again until it answers with 2xx.
 
 With --once, which needs --since or --cursor, it ends when it has caught up. It
 then exits with 4 if it has met damage, with 3 if servers that are away may have
-more or the grant's dates have kept entries from it, with 5 if it has no cursor and
-a name fits no host, and otherwise with 0.`,
+more or the grant's dates have kept entries from it, with 5 if a first run has
+met no entry of some --source, or it has no cursor and a name fits no host, and
+otherwise with 0.`,
 		Example: `  shardwitness tail web-1
   shardwitness tail --hosts 'db-*' -w -e 203.0.113.66 --since 1h
   shardwitness tail --cursor /var/lib/feed --post https://siem.example.net/ingest`,
