@@ -19,7 +19,7 @@ The invariant that we want is that the writers' true order is always among those
 | Try every decoder on every view | The first design had rejected this for its tens of thousands of views. But most decoders give the same text in either order, so few of those differ. |
 | **The same, with a hash of each view, and a bound on the work** | Chosen. It also takes away the chain's order, and its three special cases. |
 
-The property test encodes a text by 15 writers: in all 3,616 orders of up to three, and in 3,000 random orders of four to six. Up to two parts of each text look like some decoder's escapes. All are found.
+The property test encodes a text by 17 writers: in all 5,220 orders of up to three, and in 3,000 random orders of four to six. Up to two parts of each text look like some decoder's escapes. All are found.
 
 ## When the bound is reached
 

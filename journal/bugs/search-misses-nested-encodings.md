@@ -5,6 +5,7 @@ Fixed.
 **Found by** an independent tester.
 
 **How it showed.** `C:\tools\x64\mimikatz.exe > out.txt` had no hit in a Windows event, and the search exited with 0. Nor had JSON in a form, XML in a URL, or a reverse lookup in `iP6.aRpA`.
+A second tester added Python's `\'` and `\U0001f600`, XML within XML, and XML's characters by number.
 
 **Cause.** The decoders ran in one fixed chain, so a wrong guess of one spoiled the text for all later ones, and no other order was tried. The reverse zone was known in two cases only.
 

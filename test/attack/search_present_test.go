@@ -60,3 +60,29 @@ func TestAHostThatStaysStoppedIsOpenEvenIfItIsSearchedAlone(t *testing.T) {
 		}
 	})
 }
+
+// The same search is open once the ten minutes have passed, and must not be surer before.
+func TestASenderThatMayStillBeDrainingAStopOpensASearch(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		web := s.beginHistory(t, 0).newComputer(t, "web")
+		since := time.Now()
+		web.log(t, "relp :2514", "all is well")
+		web.stop(t)
+		time.Sleep(5 * time.Second)
+		for range 25 {
+			web.log(t, "relp :2514", "logged in the stop")
+			time.Sleep(time.Second)
+		}
+		v := s.newInvestigator(t)
+		defer v.Close()
+
+		q := asking(since, since.Add(10*time.Second), "mallory")
+		if report, lines := ask(t, v, q); report.Verdict != rebuild.Open {
+			t.Errorf("while the sender goes on, the search gives %s", lines)
+		}
+		time.Sleep(95 * time.Second)
+		if report, lines := ask(t, v, q); report.Verdict != rebuild.Intact {
+			t.Errorf("once the sender has paused, the search gives %s", lines)
+		}
+	})
+}

@@ -292,6 +292,7 @@ func (r *run) readBacklog(ctx context.Context, o *order, request rebuild.Request
 	result := scanner.result
 	backAt := lastReturn(window)
 	request.Since, request.Until = o.Until.Add(time.Microsecond), result.readsOnUntil(o)
+	last := window
 	for readsOn := request.Until.After(o.Until); readsOn; {
 		further, err := r.investigator.Rebuild(ctx, request, scanner.take)
 		if err != nil {
@@ -301,13 +302,20 @@ func (r *run) readBacklog(ctx context.Context, o *order, request rebuild.Request
 			backAt = result.prolongBacklog(backAt, further, o)
 		}
 		result.judgeFurther(further)
+		last = further
 		readsOn = o.wasAskedToEnd() && result.readsOnUntil(o).After(request.Until) && request.Until.Before(further.Rebuilt)
 		if readsOn {
 			request.Since, request.Until = request.Until.Add(time.Microsecond), result.readsOnUntil(o)
 		}
 	}
 	readUntil := later(o.Until, request.Until)
-	if !o.wasAskedToEnd() || !readUntil.Before(window.Rebuilt) {
+	if !o.wasAskedToEnd() {
+		return nil
+	}
+	if !readUntil.Before(window.Rebuilt) { // the extra time has not ended yet, so the reading has ended at the present
+		if len(last.Lives) > 0 && !last.CurrentLife().Stopped {
+			result.doubtBacklogs(window.Rebuilt)
+		}
 		return nil
 	}
 	result.doubtBacklogs(readUntil)

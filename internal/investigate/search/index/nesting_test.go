@@ -67,6 +67,23 @@ var writers = []struct {
 		return "got " + escaped.String()
 	}},
 	{"Python", func(text string) string { return "b'" + likeC(text, `\x%02x`, '\'') + "'" }},
+	{"Python's ascii", func(text string) string {
+		escaped := "'"
+		for _, r := range text {
+			switch {
+			case r < 0x100:
+				escaped += likeC(string([]byte{byte(r)}), `\x%02x`, '\'')
+			case r < 0x10000:
+				escaped += fmt.Sprintf(`\u%04x`, r)
+			default:
+				escaped += fmt.Sprintf(`\U%08x`, r)
+			}
+		}
+		return escaped + "'"
+	}},
+	{"XML by numbers", func(text string) string {
+		return "<a>" + strings.ReplaceAll(html.EscapeString(text), "\t", "&#x9;") + "</a>"
+	}},
 	{"OTLP's bytes", func(text string) string {
 		return `{"body":{"bytesValue":"` + base64.StdEncoding.EncodeToString([]byte(text)) + `"}}`
 	}},
@@ -106,7 +123,7 @@ var writers = []struct {
 
 // The pieces of a text have what each writer escapes, and what each decoder could mistake for its own.
 var (
-	plainPieces   = []string{`"sh"`, "&&", "> out", "<a>", "müller", "a\tb", "1+1", "50%", "it's", "a=b"}
+	plainPieces   = []string{`"sh"`, "&&", "> out", "<a>", "müller", "evil😀", "a\tb", "1+1", "50%", "it's", "a=b"}
 	mistakePieces = []string{`C:\tools\x64\nc.exe`, `D:\logs\2027\new`, `\\srv\users`, "%41", "&amp;", `\u0041`, "c=a+b", "cmd=6120"}
 )
 

@@ -12,7 +12,7 @@ type Conditions struct {
 	Networks []netip.Prefix
 	// And has, for each text that an entry also needs, the spellings of which one will do.
 	And [][]string
-	// Not rules out exactly the entries that its texts would find as patterns.
+	// Not rules out the entries that its texts would find as patterns. But an address counts only as a whole word, or 10.0.0.5 would hide 110.0.0.5.
 	Not []string
 }
 
@@ -24,7 +24,7 @@ type Selector struct {
 	patterns *Matcher // nil if there are only networks
 	networks networks
 	required []*Matcher
-	excluded *Matcher // nil if nothing is
+	excluded []*Matcher
 }
 
 // NewSelector checks and compiles the patterns and the conditions.
@@ -43,11 +43,26 @@ func NewSelector(o Options, c Conditions) (s *Selector, err error) {
 		}
 		s.required = append(s.required, required)
 	}
-	if len(c.Not) > 0 {
-		o.Patterns = c.Not
-		s.excluded, err = New(o)
+	addresses := o
+	o.Patterns, addresses.Patterns, addresses.WholeWords = nil, nil, true
+	for _, text := range c.Not {
+		if _, notAnAddress := netip.ParseAddr(text); notAnAddress == nil {
+			addresses.Patterns = append(addresses.Patterns, text)
+		} else {
+			o.Patterns = append(o.Patterns, text)
+		}
 	}
-	return s, err
+	for _, texts := range []Options{o, addresses} {
+		if len(texts.Patterns) == 0 {
+			continue
+		}
+		excluded, err := New(texts)
+		if err != nil {
+			return nil, err
+		}
+		s.excluded = append(s.excluded, excluded)
+	}
+	return s, nil
 }
 
 // Matches reports whether an entry may be a hit.
@@ -67,8 +82,10 @@ func (s *Selector) Look(entry []byte) (answer Answer) {
 			answer = min(answer, required.look(entry))
 		}
 	}
-	if answer != No && s.excluded != nil && s.excluded.look(entry) == Yes {
-		return No
+	for _, excluded := range s.excluded {
+		if answer != No && excluded.look(entry) == Yes {
+			answer = No
+		}
 	}
 	return answer
 }

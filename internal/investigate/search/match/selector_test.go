@@ -182,3 +182,12 @@ func TestOnlyANameIsFoundInAnyCase(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddressRulesOutNoLongerOne(t *testing.T) {
+	s := selectorOf(t, Options{}, Conditions{Not: []string{"10.0.0.5", "2001:db8::1", "cro"}})
+	for entry, want := range map[string]bool{"from 10.0.0.5:22": false, "from 110.0.0.5": true, "from 10.0.0.55": true, "[2001:db8::1]": false, "2001:db8::1f": true, "cron": false} {
+		if s.Matches([]byte(entry)) != want {
+			t.Errorf("%q: want %t", entry, want)
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package views
 
-import "bytes"
+import (
+	"bytes"
+	"unicode/utf8"
+)
 
 // This file undoes the escapes of single bytes, and takes out colour codes.
 
@@ -62,8 +65,19 @@ func readByteEscape(to, text []byte, at int) ([]byte, int) {
 	return to, 0
 }
 
-// xmlEscapes are the five that XML defines, as in a Windows event.
+// xmlEscapes are the five that XML defines, as in a Windows event, and characters by their numbers.
 var xmlEscapes = escaping{'&', func(to, text []byte, at int) ([]byte, int) {
+	const longest = len("&#x0010FFFF;")
+	if reference, isByNumber := bytes.CutPrefix(text[at:min(at+longest, len(text))], []byte("&#")); isByNumber {
+		number, _, isEnded := bytes.Cut(reference, []byte(";"))
+		digits, base := number, 10
+		if len(number) > 0 && number[0]|0x20 == 'x' {
+			digits, base = number[1:], 16
+		}
+		if r, isCharacter := characterOf(digits, base); isCharacter && isEnded {
+			return utf8.AppendRune(to, r), len("&#;") + len(number)
+		}
+	}
 	for i, entity := range [...]string{"&amp;", "&lt;", "&gt;", "&quot;", "&apos;"} {
 		if bytes.HasPrefix(text[at:], []byte(entity)) {
 			return append(to, `&<>"'`[i]), len(entity)
@@ -139,6 +153,18 @@ var colourCodes = escaping{escape, func(to, text []byte, at int) ([]byte, int) {
 	}
 	return to, end + 1
 }}
+
+// characterOf reads the number of a character.
+func characterOf(digits []byte, base int) (r rune, isCharacter bool) {
+	for _, digit := range digits {
+		value := int(digitValues[digit])
+		if value >= base || r > utf8.MaxRune {
+			return 0, false
+		}
+		r = r*rune(base) + rune(value)
+	}
+	return r, len(digits) > 0 && utf8.ValidRune(r)
+}
 
 // hexByte reads the two digits with which a text begins.
 func hexByte(text []byte) (c byte, isHex bool) {

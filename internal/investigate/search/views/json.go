@@ -27,13 +27,37 @@ func readStringEscape(to, text []byte, at int) ([]byte, int) {
 	}
 	first, isUnit := escapedUnit(rest)
 	if !isUnit {
-		return readByteEscape(to, text, at)
+		return readCharacterEscape(to, text, at)
 	}
 	second, _ := escapedUnit(rest[unitLength:])
 	if pair := utf16.DecodeRune(first, second); pair != utf8.RuneError {
 		return utf8.AppendRune(to, pair), 2 * unitLength
 	}
 	return utf8.AppendRune(to, first), unitLength
+}
+
+// readCharacterEscape reads Python's \U0001f600, or the escaped bytes of one character. A byte that
+// begins no character of UTF-8 is taken for the character of that number, as in Python's \xfc.
+func readCharacterEscape(to, text []byte, at int) ([]byte, int) {
+	const long = len(`\U0001f600`)
+	if rest := text[at:]; len(rest) >= long && rest[1] == 'U' {
+		if r, isCharacter := characterOf(rest[len(`\U`):long], 16); isCharacter {
+			return utf8.AppendRune(to, r), long
+		}
+	}
+	start := len(to)
+	to, first := readByteEscape(to, text, at)
+	if first == 0 || to[start] < utf8.RuneSelf {
+		return to, first
+	}
+	length := first
+	for next := first; next > 0 && !utf8.FullRune(to[start:]) && bytes.HasPrefix(text[at+length:], []byte(`\`)); length += next {
+		to, next = readByteEscape(to, text, at+length)
+	}
+	if utf8.Valid(to[start:]) {
+		return to, length
+	}
+	return utf8.AppendRune(to[:start], rune(to[start])), first
 }
 
 // stringEscapesOutsidePaths leaves a word such as C:\temp as it is. Whoever had escaped that would have escaped its backslash.
