@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -221,5 +223,33 @@ func TestAnIndexerGoesOnWhereItWasStopped(t *testing.T) {
 			t.Errorf("three hours have %d tickets", tickets)
 		}
 		x.leaves(t, v, asking(h.first, h.hour(3), "trudy"), h.hour(1), h.hour(2))
+	})
+}
+
+// Promise 43. The servers go away when the hour has been read, and only its ticket is left to save.
+func TestAnIndexerWithAnEndGivesUpInAnOutage(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		h := s.beginHistory(t, time.Hour+10*time.Minute)
+		web, x := h.newComputer(t, "web"), h.newIndexer(t)
+		web.start(t)
+		h.leapTo(t, h.hour(1).Add(6*time.Minute))
+		web.stop(t)
+		v := s.newInvestigator(t)
+		defer v.Close()
+
+		x.start(t)
+		round := roundOf(v)
+		stopFour := sync.OnceFunc(func() { s.stop(servers(0, 1, 2, 3)) })
+		round.Progress = func(done, total int) {
+			if done == total {
+				stopFour()
+			}
+		}
+		indexer := search.Indexer{Round: round, Emitter: x.emitter, Disk: x.disk, Dir: indexDir, Since: h.first, Until: h.hour(1), Log: slog.New(slog.DiscardHandler)}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		if verdict, err := indexer.Run(ctx); verdict != rebuild.Incomplete || err != nil || len(x.files(t)) != 1 {
+			t.Errorf("it ends with %q, %v, and has written %q", verdict, err, x.files(t))
+		}
 	})
 }

@@ -123,7 +123,7 @@ func (o *indexOptions) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	if verdict == rebuild.Incomplete {
-		command.Say(cmd, "incomplete: too few servers have answered, so searches will read what the index lacks: see 'shardwitness status', and run this again")
+		command.Say(cmd, "incomplete: too few servers have answered, so searches will read what the index lacks: see 'shardwitness status'. Run this again to go on from its last hour")
 	}
 	return exitOn(verdict)
 }

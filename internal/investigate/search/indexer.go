@@ -90,7 +90,7 @@ func (x *Indexer) resume(ctx context.Context) (hour time.Time, done map[string]b
 		return hour, nil, err
 	}
 	// A killed run may have left tickets in the spool.
-	if err := x.Emitter.WaitOpened(ctx); err != nil {
+	if err := x.awaitEmitter(ctx, x.Emitter.WaitOpened); err != nil {
 		return hour, nil, err
 	}
 	investigator := x.Round.Investigator
@@ -124,6 +124,20 @@ func (x *Indexer) awaitEnd(ctx context.Context, hour time.Time) error {
 		x.Log.Info("waiting for an hour to end", "hour", hour, "until", due)
 	}
 	return cmp.Or(sleep(ctx, time.Until(due)), x.Emitter.Err())
+}
+
+// awaitEmitter waits for something that takes seven servers. An indexer with an end gives up on that, and its tickets stay in the spool.
+func (x *Indexer) awaitEmitter(ctx context.Context, wait func(context.Context) error) error {
+	if x.Until.IsZero() {
+		return wait(ctx)
+	}
+	bounded, cancel := context.WithTimeoutCause(ctx, longestSave, errOutage)
+	defer cancel()
+	err := wait(bounded)
+	if err != nil && bounded.Err() != nil {
+		return context.Cause(bounded)
+	}
+	return err
 }
 
 func (x *Indexer) awaitServers(ctx context.Context) error {

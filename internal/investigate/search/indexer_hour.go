@@ -119,6 +119,10 @@ func (w *hourWriter) store(ctx context.Context, cells []index.Cell) error {
 	if err != nil {
 		return err
 	}
+	return w.awaitEmitter(ctx, func(ctx context.Context) error { return w.save(ctx, entry) })
+}
+
+func (w *hourWriter) save(ctx context.Context, entry []byte) error {
 	stream := w.Emitter.Hosts()[0]
 	mark, err := stream.AppendWait(ctx, entry)
 	if err != nil {

@@ -49,6 +49,8 @@ const (
 	// edgeOfAnHour is how far a batch, an epoch or a note can reach across the edge of an hour.
 	edgeOfAnHour = 2 * time.Minute
 	betweenTries = time.Minute
+	// longestSave is how long an indexer with an end waits for a ticket to be saved.
+	longestSave = time.Minute
 
 	// roomForKeys, of eight bytes each, is shared by the hosts that are being indexed.
 	roomForKeys      = 1 << 27
