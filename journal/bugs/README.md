@@ -303,6 +303,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [ignoring-case-beyond-ascii-is-slow.md](ignoring-case-beyond-ascii-is-slow.md) | With -i, each pattern beyond ASCII added to a search's time |
 | [image-on-another-device.md](image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
 | [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
+| [index-hangs-in-an-outage.md](index-hangs-in-an-outage.md) | `index --until` never ended if servers went away while it worked |
 | [initrd-records-twice.md](initrd-records-twice.md) | The initrd's journal records were stored twice |
 | [inode-used-again.md](inode-used-again.md) | Without birth times, a rotated file that had an old file's inode was passed over with no finding |
 | [intact-before-a-stray-is-read.md](intact-before-a-stray-is-read.md) | A server vouches for its streams before it has read its strays |
@@ -454,6 +455,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [no-alert-for-a-waiting-emitter.md](no-alert-for-a-waiting-emitter.md) | No alert fired for an emitter that waited for an enrollment |
 | [no-habit-after-a-start-in-an-outage.md](no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage was refused in the next one |
 | [no-room-for-a-cut.md](no-room-for-a-cut.md) | A server with no room for a cut does not testify |
+| [not-hides-a-longer-address.md](not-hides-a-longer-address.md) | `--not 10.0.0.0/24` also hid 110.0.0.5 |
 | [notes-counted-too-few-journal-records.md](notes-counted-too-few-journal-records.md) | Once, the notes counted 38 of 40 journal records that a test had removed |
 | [null-version-stays-in-the-bucket.md](null-version-stays-in-the-bucket.md) | A purge leaves its data in a versioned bucket, in silence |
 | [number-given-out-again.md](number-given-out-again.md) | A restored authority can give a life's number out again |
@@ -693,6 +695,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-of-escaped-json-is-slow.md](search-of-escaped-json-is-slow.md) | A search of JSON within JSON cost nine times a rebuild |
 | [search-over-expired-entries.md](search-over-expired-entries.md) | A search over expired entries said that nothing sealed matches |
 | [search-skips-what-a-fast-clock-dated-earlier.md](search-skips-what-a-fast-clock-dated-earlier.md) | A search without an end skipped matches after a clock that was ahead twice |
+| [search-soon-after-a-stop.md](search-soon-after-a-stop.md) | A search soon after a stop exited with 0 while a sender was still draining it |
 | [search-test-misses-its-fast-clock.md](search-test-misses-its-fast-clock.md) | A test of `search` under a fast clock failed by chance |
 | [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withheld matches after a clock that was ahead |
 | [second-copy-keeps-a-drain-from-ending.md](second-copy-keeps-a-drain-from-ending.md) | A second copy of an object, or an empty one, keeps a drain from ending |
