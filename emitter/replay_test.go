@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -56,17 +57,13 @@ func TestServersThatReturnAreFilledByTheRelayOrElseByTheirPeers(t *testing.T) {
 				w.honestRelays(0)
 			}
 
-			// A relay without hosts dials only every two seconds. Repair would be done with so little by then.
 			seven := cluster.All()[:7]
-			w.stop(seven...)
 			w.start(7, 8)
 			counter := w.startCounting(9)
-			time.Sleep(3 * time.Second)
-			w.start(seven...)
 			check(t, w.WaitReady(w.ctx, cluster.All()...))
 			time.Sleep(5 * time.Second)
 			replayed, repaired := counter("replayed_entries_total"), counter("repaired_entries_total")
-			if isRelayRestarted && repaired != len(want) || !isRelayRestarted && replayed != len(want) {
+			if replayed+repaired != len(want) || isRelayRestarted && replayed > 0 {
 				t.Errorf("%d entries were replayed, and %d repaired", replayed, repaired)
 			}
 			w.stop(seven[:6]...)
@@ -75,4 +72,71 @@ func TestServersThatReturnAreFilledByTheRelayOrElseByTheirPeers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// afterALostSite has a host save through a relay while servers 7 to 9 are away. Servers 0 to 3 then lose their disks,
+// so only the relay has the fourth share. The host is gone, and all servers are down.
+func afterALostSite(t *testing.T) (w *relayedWorld, saved [][]byte) {
+	w = withRelays(t, 1)
+	w.startServers()
+	w.honestRelays(0)
+	w.stop(7, 8, 9)
+	e := w.open(w.hostsConfig())
+	saved = entries("a", 70, 100)
+	w.save(e.Hosts()[0], saved...)
+	check(t, e.Close(w.ctx))
+	time.Sleep(2 * time.Second)
+	w.stop(cluster.All()...)
+	clear(w.disks[:4])
+	return w, saved
+}
+
+// runBriefly starts some servers, and gives the relay time to find them.
+func (w *relayedWorld) runBriefly(servers ...int) {
+	w.start(servers...)
+	time.Sleep(5 * time.Second)
+}
+
+// R47.
+func TestARelaysBacklogSavesWhatALostSiteHeld(t *testing.T) {
+	t.Parallel()
+	for name, aftermath := range map[string]func(w *relayedWorld){
+		"three of the site get new keys first": func(w *relayedWorld) { w.loseKeys(0, 1, 3) },
+		"the six are alone, and then all four get new keys": func(w *relayedWorld) {
+			w.runBriefly(4, 5, 6, 7, 8, 9)
+			w.stop(cluster.All()...)
+			w.loseKeys(0, 1, 2, 3)
+		},
+		"the three are restarted before any others are up": func(w *relayedWorld) {
+			w.runBriefly(7, 8, 9)
+			w.stop(cluster.All()...)
+		},
+	} {
+		runOnFakeClock(t, name, func(t *testing.T) {
+			w, saved := afterALostSite(t)
+			aftermath(w)
+			w.runBriefly(cluster.All()...)
+			check(t, w.WaitReady(w.ctx, cluster.All()...))
+			w.expect("a", rebuild.Intact, saved)
+		})
+	}
+}
+
+// R47. Only three of the seven receipts are under keys that are still in force.
+func TestARelaysBacklogOutlastsFourOfItsSignersKeys(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		w, saved := afterALostSite(t)
+		w.loseKeys(0, 1, 2, 3)
+		w.runBriefly(cluster.All()...)
+		check(t, w.WaitReady(w.ctx, cluster.All()...))
+		rebuilt, report := w.rebuild("a")
+		if len(rebuilt) < len(saved) && report.Verdict == rebuild.Intact {
+			t.Errorf("%d of %d entries are called intact", len(rebuilt), len(saved))
+		}
+		knownbug.Expect(t, "four new keys leave a backlog unproven", func(t testing.TB) {
+			if len(rebuilt) != len(saved) {
+				t.Errorf("%d of %d entries have come back", len(rebuilt), len(saved))
+			}
+		})
+	})
 }

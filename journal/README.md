@@ -100,6 +100,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 
 | Keeping | | Status |
 |---|---|---|
+| [backlogs-and-a-lost-site.md](backlogs-and-a-lost-site.md) | Why a relay keeps a share until it is stored, when six servers may take it by themselves, why repair no longer waits for a replay, and why absent servers' shares are not kept on other servers | Stands |
 | [boots.md](boots.md) | What a server reads before it is ready again, and the making of a lost catalogue | Stands |
 | [budgets.md](budgets.md) | Every caller pays: connections, memory, processor time and disk | Stands |
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found | Partly replaced by [ready-is-a-comparison.md](ready-is-a-comparison.md) |
@@ -131,7 +132,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [ready-is-a-comparison.md](ready-is-a-comparison.md) | Stretches in place of marks: readiness that cannot outlive the data | Partly replaced by [sweep.md](sweep.md) |
 | [relay-memory.md](relay-memory.md) | Hosts that resend, against relays that keep what an absent server has missed | Replaced by [replay.md](replay.md) |
 | [remote-tier.md](remote-tier.md) | Old segments in an object store | Stands |
-| [replay.md](replay.md) | Why a returning server is filled by the relays and not by its peers, what proves a replayed share, and what that cannot do | Stands |
+| [replay.md](replay.md) | Why a returning server is filled by the relays and not by its peers, what proves a replayed share, and what that cannot do | Partly replaced by [what a backlog is worth](backlogs-and-a-lost-site.md) |
 | [resend-or-repair.md](resend-or-repair.md) | Emitters against peers | Partly replaced by [spare-link.md](spare-link.md) and [replay.md](replay.md) |
 | [return-at-the-peak.md](return-at-the-peak.md) | Repair began at full speed on cold files, and now begins slowly. What the servers' memory goes to, and what is left of a return's cost | Stands |
 | [return.md](return.md) | A server that returns: letting the hosts fill it, and how soon it takes live shares | Partly replaced by [what-a-return-costs.md](what-a-return-costs.md) and [replay.md](replay.md) |

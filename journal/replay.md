@@ -4,7 +4,7 @@
 
 **Subject.** Why a returning server is filled by the relays and not by its peers, what proves a replayed share, and what that cannot do.
 
-**Status.** Stands.
+**Status.** Partly replaced by [what a backlog is worth](backlogs-and-a-lost-site.md).
 
 ## The problem, and how we knew
 

@@ -89,7 +89,7 @@ func (r *Relay) Collect(to chan<- prometheus.Metric) {
 	counter("requests_turned_away_total", "Requests that there was no memory for.", s.TurnedAway)
 	counter("connections_refused_total", "Connections that failed their handshake, or were not admitted.", s.ConnectionsRefused)
 
-	waiting := prometheus.NewDesc("shardwitness_relay_backlog_bytes", "Shares on the relay's disk that a server has missed, and has yet to pull.", []string{"server"}, nil)
+	waiting := prometheus.NewDesc("shardwitness_relay_backlog_bytes", "Shares on the relay's disk that a server has missed, and has yet to store.", []string{"server"}, nil)
 	for server, bytes := range s.Backlog.Waiting {
 		to <- prometheus.MustNewConstMetric(waiting, prometheus.GaugeValue, float64(bytes), strconv.Itoa(server))
 	}

@@ -97,7 +97,7 @@ func (s *Server) accountFor(maySee func(host string) bool) wire.Account {
 		UncheckedFor: s.store.UncheckedFor(),
 		WroteAgo:     wire.Never,
 		WriteFault:   s.writeFault(),
-		LacksKeys:    s.knowsOfUnopenable(),
+		LacksKeys:    s.holdsUnopenable.Load(),
 		CannotFetch:  s.lost.CannotFetch(),
 	}
 	if s.mayLackUnseen() || s.repairer.IsFaulty() {

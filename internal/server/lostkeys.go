@@ -117,11 +117,6 @@ func (s *Server) mayHoldUnopenable() bool {
 	return losses == nil || *losses != s.store.Losses() || !s.keyless.isEmpty()
 }
 
-// knowsOfUnopenable reports whether the server has found an epoch, here or on four peers, that is wrapped to a key which it has lost.
-func (s *Server) knowsOfUnopenable() bool {
-	return s.holdsUnopenable.Load() || !s.unrepairable.isEmpty()
-}
-
 // watchLostKeys finds out when the epochs in question have gone. It runs until the server stops,
 // and begins anew at each loss, since the store counts a file that is put back as one.
 func (s *Server) watchLostKeys() {
@@ -141,7 +136,6 @@ func (s *Server) watchLostKeys() {
 			s.allOpenableAt.Store(&losses)
 		}
 		s.keyless.forgetDeleted(s.store.Keepable)
-		s.unrepairable.forgetDeleted(s.store.Keepable)
 		hasFoundOne := len(streams) > 0 && s.needsALostKey(streams[0])
 		s.holdsUnopenable.Store(hasFoundOne || slices.ContainsFunc(s.keyless.streams(), s.needsALostKey))
 		select {

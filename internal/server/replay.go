@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -15,8 +16,8 @@ import (
 // way that repair does, and shares repair's turn with the pacer and its room in a commit.
 type replayHolder struct{ repair *holder }
 
-func (h *replayHolder) AwaitCluster(ctx context.Context) (*trust.Cluster, error) {
-	return h.repair.server.repairer.AwaitRecentFile(ctx, inTouchFor)
+func (h *replayHolder) AwaitCluster(ctx context.Context) (*trust.Cluster, int, error) {
+	return h.repair.server.repairer.AwaitFileAndOrders(ctx, inTouchFor)
 }
 
 func (h *replayHolder) Pay(work budget.Work) { h.repair.payWhenCalm(work) }
@@ -28,22 +29,37 @@ func (h *replayHolder) Holds(c *chain.Checkpoint) bool {
 
 func (h *replayHolder) Check(c *chain.Checkpoint) error { return h.repair.Check(c) }
 
+func (h *replayHolder) Lacks(c *chain.Checkpoint, share *chain.Share) bool {
+	stream := c.Stream()
+	if !h.repair.Keepable(stream).Has(c.Epoch) {
+		return false
+	}
+	h.repair.PayForLookUp(stream)
+	lack, err := h.repair.Lacking(stream, &chain.Outline{Epoch: c.Epoch, Spans: []chain.Span{share.Span()}})
+	return err != nil || len(lack.Possible) > 0
+}
+
 // Store gathers short runs into chunks, each of which waits for room in a commit.
-func (h *replayHolder) Store(runs []replay.Proven) (added int, err error) {
+func (h *replayHolder) Store(runs []replay.Proven) (added int, isAll bool, err error) {
 	s := h.repair.server
 	now := max(s.now(), s.repairer.TimeOfMostPeers())
+	isAll = true
+	var lastGroup uint64
 	var chunks []ledger.Repaired
 	size := 0
 	flush := func() error {
 		refilled, err := h.repair.queueChunks(chunks, size)
 		added += refilled.Records
+		isAll = isAll && !refilled.WasCrowdedOut
+		lastGroup = max(lastGroup, refilled.Group)
 		s.counters.replayedEntries.Add(refilled.Entries)
 		chunks, size = chunks[:0], 0
 		return err
 	}
 	for _, run := range runs {
 		if h.repair.CheckRoom(run.Checkpoint.Stream(), false) != nil {
-			continue // repair brings it once there is room
+			isAll = false
+			continue
 		}
 		for shares := run.Shares; len(shares) > 0; {
 			count, bytes := firstChunk(shares)
@@ -54,12 +70,22 @@ func (h *replayHolder) Store(runs []replay.Proven) (added int, err error) {
 				continue
 			}
 			if err := flush(); err != nil {
-				return added, err
+				return added, false, err
 			}
 		}
 	}
 	if len(chunks) > 0 {
-		err = flush()
+		if err := flush(); err != nil {
+			return added, false, err
+		}
 	}
-	return added, err
+	if err := s.committer.AwaitDurable(lastGroup); err != nil {
+		return added, false, err
+	}
+	return added, isAll && !slices.ContainsFunc(runs, h.wasPassedOver), nil
+}
+
+// wasPassedOver reports whether the ledger has refused a run since the server has lost its own copy of the checkpoint.
+func (h *replayHolder) wasPassedOver(run replay.Proven) bool {
+	return run.IsUnchecked && !h.Holds(run.Checkpoint) && h.Lacks(run.Checkpoint, &run.Shares[0])
 }

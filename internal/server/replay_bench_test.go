@@ -92,7 +92,7 @@ func BenchmarkReplay(tb *testing.B) {
 	sideBySide(relays, func(_ int, r *missedRelay) {
 		conn := b.callToReplay(r.key)
 		for _, portion := range r.portions {
-			if err := backlog.Offer(conn, portion, 1); err != nil {
+			if _, err := backlog.Offer(conn, portion); err != nil {
 				tb.Error(err)
 			}
 		}
@@ -128,7 +128,7 @@ func (r *missedRelay) sealBatches(w *fixture.World, relay int) {
 	}
 }
 
-// signBeat has four servers sign one commit each, over a parcel of every relay.
+// signBeat has seven servers sign one commit each, over a parcel of every relay.
 func signBeat(w *fixture.World, relays []*missedRelay, beat int) {
 	var names []chain.Hash
 	for _, r := range relays {
@@ -137,7 +137,7 @@ func signBeat(w *fixture.World, relays []*missedRelay, beat int) {
 		}
 		names = append(names, make([]chain.Hash, 64-batchesInABeat)...)
 	}
-	for server := 1; server <= disperse.Needed; server++ {
+	for server := 1; server <= disperse.Quorum; server++ {
 		signed := quorum.SignedCommit{Commit: offers.Voucher(w.Cluster, server, w.Servers[server].Link(), names...).Commit}
 		checked, _ := quorum.Check(w.Cluster, server, signed, names)
 		for i, r := range relays {

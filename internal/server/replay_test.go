@@ -27,13 +27,14 @@ func (b *bench) callToReplay(relay ed25519.PrivateKey) (conn *wire.Conn) {
 	return conn
 }
 
-// replay offers one portion, and gives the server time for it.
-func (b *bench) replay(relay ed25519.PrivateKey, portion []byte) {
-	b.t.Helper()
-	if err := backlog.Offer(b.callToReplay(relay), portion, 0); err != nil {
-		b.t.Fatal(err)
-	}
+// replay offers one portion, and returns whether the server says that it has stored all of it.
+// A server that ends the connection, or does not answer for a while, has said no such thing.
+func (b *bench) replay(relay ed25519.PrivateKey, portion []byte) (isAllStored bool) {
+	conn := b.callToReplay(relay)
+	defer time.AfterFunc(10*time.Second, func() { conn.Close() }).Stop()
+	isAllStored, _ = backlog.Offer(conn, portion)
 	time.Sleep(time.Second)
+	return isAllStored
 }
 
 func (b *bench) vouchers(name chain.Hash, signers ...int) (vouchers []quorum.Voucher) {
@@ -82,12 +83,18 @@ func TestAReplayedShareIsStoredOnlyWithFourReceiptsForItsOwnName(t *testing.T) {
 			"another checkpoint":                  offers.Replay(0, &later, good, batch),
 			"a checkpoint that is wrongly signed": offers.Replay(0, &spoiled, good, batch),
 		} {
-			b.replay(relay, portion)
+			if b.replay(relay, portion) {
+				t.Errorf("after %s, the server lets the relay drop a share that it lacks", what)
+			}
 			b.expectStored(what, 0)
 		}
 
-		b.replay(relay, b.trueReplay(c, batch))
-		b.replay(relay, b.trueReplay(c, batch))
+		if !b.replay(relay, b.trueReplay(c, batch)) || !b.replay(relay, b.trueReplay(c, batch)) {
+			t.Error("the server does not say that it has stored the true replay")
+		}
+		if !b.replay(relay, offers.Replay(0, c, three, batch)) {
+			t.Error("the server has the relay keep a share that it holds")
+		}
 		b.expectStored("the true replay, twice", 1)
 		next := h.Batch(chain.More, []byte("entry"))
 		b.replay(relay, b.trueReplay(&spoiled, next))
@@ -151,7 +158,7 @@ func TestASignatureIsNotRememberedBeyondItsKey(t *testing.T) {
 }
 
 // R52 and R15.
-func TestAServerIsNotReplayedAnEpochThatItCannotOpen(t *testing.T) {
+func TestAServerThatIsReplayedAnEpochWhichItCannotOpenIsLacking(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		relay := b.addRelay()
 		h := b.Enroll("web-1", 1)
@@ -160,7 +167,9 @@ func TestAServerIsNotReplayedAnEpochThatItCannotOpen(t *testing.T) {
 		b.start(all...)
 		b.ready(0)
 		b.replay(relay, b.trueReplay(c, batch))
-		b.expectStored("an epoch under its lost key", 0)
+		b.expectStored("an epoch under its lost key", 1)
+		time.Sleep(5 * time.Second)
+		b.expectKnownLack(0)
 	})
 }
 
@@ -177,11 +186,86 @@ func TestAReplayBringsNothingBackThatWasCut(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		b.replay(relay, append(b.trueReplay(first, old), b.trueReplay(second, kept)...))
 		b.expectStored("a replay across the cut", 2)
+		if !b.replay(relay, b.trueReplay(first, old)) || !b.replay(relay, offers.Replay(0, first, nil, old)) {
+			t.Error("the server has the relay keep what was cut")
+		}
 	})
 }
 
-// R33, and promise 81.
-func TestAReplayedShareIsDatedByItsReceiptsAndWithinTheLastHour(t *testing.T) {
+// R33. Its peers answer its pings, but its empty disk gets their cuts only with their lists.
+func TestAReplayWaitsForTheCutsThatAServerHasMissed(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		relay := b.addRelay()
+		b.start(all[1:]...)
+		b.ready(all[1:]...)
+		h := b.Enroll("web-1", 1)
+		first, old := h.Begin(), h.Batch(chain.Turn, []byte("expired"))
+		for _, server := range all[1:] {
+			b.mustPublish(server, h.CutAt(h.Begin()))
+		}
+		b.restartSilentAbout(wire.KindAskStretches, all[1:]...)
+		b.start(0)
+		b.replay(relay, offers.Replay(0, first, b.vouchers(old.ReceiptHash(true), all[1:8]...), old))
+		b.expectStored("a replay of what was cut", 0)
+	})
+}
+
+// R47. A site of four is gone.
+func TestAServerThatHearsFivePeersTakesSevenReceiptsAndNoFewer(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		relay := b.addRelay()
+		h := b.Enroll("web-1", 1)
+		c, batch := h.Begin(), h.Batch(chain.More, []byte("entry"))
+		seven := b.vouchers(batch.ReceiptHash(true), all[3:]...)
+		b.start(all[:5]...)
+		b.replay(relay, offers.Replay(0, c, seven, batch))
+		b.expectStored("seven receipts and four peers", 0)
+		b.start(5)
+		b.replay(relay, offers.Replay(0, c, seven[1:], batch))
+		b.expectStored("six receipts and five peers", 0)
+		b.replay(relay, offers.Replay(0, c, seven, batch))
+		b.expectStored("seven receipts and five peers", 1)
+	})
+}
+
+func TestAReplayIsCalledStoredOnlyOnceItIsSynced(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		relay := b.addRelay()
+		stall := b.startWithStallingDisk()
+		h := b.Enroll("web-1", 1)
+		portion := b.trueReplay(h.Begin(), h.Batch(chain.More, []byte("entry")))
+		stall.Store(int64(4 * time.Second))
+		defer stall.Store(0)
+		began := time.Now()
+		isAllStored, err := backlog.Offer(b.callToReplay(relay), portion)
+		if took := time.Since(began); !isAllStored || took < 4*time.Second {
+			t.Errorf("after %v the answer is %v, %v", took, isAllStored, err)
+		}
+	})
+}
+
+// R27.
+func TestAServerWithoutRoomHasTheRelayKeepItsShares(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		relay := b.addRelay()
+		disk := b.withStuckDisk()
+		b.start(all...)
+		b.ready(0)
+		h := b.Enroll("web-1", 1)
+		portion := b.trueReplay(h.Begin(), h.Batch(chain.More, []byte("entry")))
+		disk.isTruthful.Store(true)
+		b.eventually("the disk is full", func() bool { return b.servers[0].Status().DiskFull })
+		if b.replay(relay, portion) {
+			t.Error("the server lets the relay drop a share that it has had no room for")
+		}
+		disk.free()
+		b.eventually("the share is stored", func() bool { return b.replay(relay, portion) })
+		b.expectStored("room was made", 1)
+	})
+}
+
+// R33, and promise 81. The last receipts are dated before their host has written.
+func TestAReplayedShareIsDatedByItsReceiptsAsFarAsItsHostBearsThemOut(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		relay := b.addRelay()
 		var hosts []*fixture.Host
@@ -191,9 +275,19 @@ func TestAReplayedShareIsDatedByItsReceiptsAndWithinTheLastHour(t *testing.T) {
 			hosts, portions = append(hosts, h), append(portions, b.trueReplay(h.Begin(), h.Batch(chain.More, []byte("entry"))))
 			time.Sleep(40 * time.Minute)
 		}
+		h := b.Enroll("backdated", 1)
+		c, batch := h.Begin(), h.Batch(chain.More, []byte("entry"))
+		vouchers := b.vouchers(batch.ReceiptHash(true), 1, 2, 3, 4)
+		for i := range vouchers {
+			commit := &vouchers[i].Commit
+			commit.Time -= (100 * 24 * time.Hour).Microseconds()
+			commit.Sign(b.Cluster.ID(), batch.ReceiptHash(true), b.Servers[commit.Server].Link())
+		}
+		hosts, portions = append(hosts, h), append(portions, offers.Replay(0, c, vouchers, batch))
+
 		b.start(all...)
 		b.replay(relay, slices.Concat(portions...))
-		for i, want := range []time.Duration{time.Hour, 40 * time.Minute} {
+		for i, want := range []time.Duration{80 * time.Minute, 40 * time.Minute, time.Hour} {
 			if age := time.Since(b.servers[0].ReceivedAt(hosts[i].Stream())); age.Round(time.Minute) != want {
 				t.Errorf("the epoch of %s is %v old, want %v", hosts[i].Stream(), age, want)
 			}
@@ -201,37 +295,43 @@ func TestAReplayedShareIsDatedByItsReceiptsAndWithinTheLastHour(t *testing.T) {
 	})
 }
 
-// R17. The relay claims a long backlog, and never sends any of it.
-func TestARelayThatOnlyClaimsABacklogDelaysRepairLittle(t *testing.T) {
-	onSimulatedTime(t, func(t *testing.T, b *bench) {
-		relay := b.addRelay()
-		b.start(all[1:]...)
-		h := b.Enroll("web-1", 1)
-		items := epoch(h, 3, chain.Stop)
-		b.write(h, all[1:], items...)
-		b.stop(all...)
-		b.start(0)
-		claim := func() {
-			conn := b.callToReplay(relay)
-			if err := conn.Send(&wire.Portion{Bytes: 1000, Left: 1 << 40}); err != nil {
-				t.Fatal(err)
-			}
-			go func() {
-				for _, err := conn.Receive(); err == nil; _, err = conn.Receive() {
+// R17. The relay offers a large portion, and never sends any of it.
+func TestARelayThatOnlyClaimsABacklogDelaysNeitherRepairNorResending(t *testing.T) {
+	for name, peers := range map[string][]int{"all are up": all[1:], "four are down": all[1:6]} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				relay := b.addRelay()
+				b.start(all[1:]...)
+				h := b.Enroll("web-1", 1)
+				items := epoch(h, 3, chain.More)
+				b.write(h, all[1:], items...)
+				b.stop(all...)
+				b.start(0)
+				conn := b.callToReplay(relay)
+				if err := conn.Send(&wire.Portion{Bytes: wire.MaxPortion}); err != nil {
+					t.Fatal(err)
 				}
-			}()
-		}
-		claim()
-		b.start(all[1:]...)
-		for seconds := 0; b.servers[0].RepairedEntries() == 0; seconds += 2 {
-			if seconds > 20 {
-				t.Fatal("repair is still waiting")
-			}
-			time.Sleep(2 * time.Second)
-			if seconds == 2 && b.servers[0].RepairedEntries() > 0 {
-				t.Fatal("repair has not waited for the replay")
-			}
-			claim()
-		}
-	})
+				go func() {
+					for _, err := conn.Receive(); err == nil; _, err = conn.Receive() {
+					}
+				}()
+				b.start(peers...)
+				time.Sleep(2 * time.Second)
+				if b.servers[0].RepairedEntries() == 0 {
+					t.Fatal("repair is still waiting")
+				}
+				if len(peers) < disperse.Quorum {
+					return // it takes no offers
+				}
+				l := b.dial(h, 0)
+				l.takes(items[0])
+				if err := l.conn.Send(&wire.AskHeld{}); err != nil {
+					t.Fatal(err)
+				}
+				if err := l.conn.Expect(new(wire.Held)); err != nil {
+					t.Errorf("the host gets no word: %v", err)
+				}
+			})
+		})
+	}
 }

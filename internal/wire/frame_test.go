@@ -42,7 +42,7 @@ func samples() []wire.Message {
 	return []wire.Message{
 		&wire.AskReach{Date: date}, &wire.Reach{Reach: expiry.Reach{Stream: stream, Unbroken: 2, Stop: expiry.AtMissing, PassingOver: 7, IsWhole: true}},
 		&wire.Allow{BytesPerSecond: 5, For: time.Second}, &wire.Allowed{SentAt: time.Hour},
-		&wire.Portion{Bytes: 5, Left: 1 << 40}, &wire.Pull{Bytes: 5}, &wire.Pulled{Piece: shares},
+		&wire.Portion{Bytes: 5}, &wire.Pull{Bytes: 5}, &wire.Pulled{Piece: shares}, &wire.Stored{IsAll: true},
 		&wire.Replayed{Count: 2, Vouchers: []quorum.Voucher{{Commit: commit, Leaves: []quorum.VouchedLeaf{{Leaf: 2, Name: 1}, {Leaf: 7}}, Proof: path}}, Shares: shares},
 		&wire.AskTerm{}, &wire.Term{Term: [16]byte{4}},
 		&wire.AskOpenVotes{}, &wire.OpenVotes{Votes: []agree.Vote{agree.ForCheckpoint(c)}},

@@ -2,8 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"math"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -13,7 +11,8 @@ import (
 //
 // The relay calls on a second connection, as RoleReplay, and offers one Portion at a time. The server sends a Pull for
 // each piece of it that its link has room for, and the relay answers each with a Pulled. Joined, the
-// pieces are whole frames: OfferCheckpoint, which only binds a slot here, and Replayed.
+// pieces are whole frames: OfferCheckpoint, which only binds a slot here, and Replayed. The server ends each portion
+// with Stored, and only then may the relay let go of it.
 
 // The kinds of these messages.
 const (
@@ -21,6 +20,7 @@ const (
 	KindPull
 	KindPulled
 	KindReplayed
+	KindStored
 )
 
 // Their bounds.
@@ -32,23 +32,12 @@ const (
 	MaxReplaySlots = 1 << 14
 )
 
-// LongestBacklog is how long a relay keeps a share.
-const LongestBacklog = time.Hour
-
 // Portion offers the next bytes of a server's backlog.
-type Portion struct {
-	Bytes int    // at least one
-	Left  uint64 // after those
-}
+type Portion struct{ Bytes int }
 
-func (*Portion) Kind() Kind { return KindPortion }
-
-func (m *Portion) Append(b []byte) []byte { return codec.Uvarint(codec.Uvarint(b, m.Bytes), m.Left) }
-
-func (m *Portion) Read(r *codec.Reader) {
-	m.Bytes = readByteCount(r, MaxPortion)
-	m.Left = r.Uvarint(math.MaxInt64)
-}
+func (*Portion) Kind() Kind               { return KindPortion }
+func (m *Portion) Append(b []byte) []byte { return codec.Uvarint(b, m.Bytes) }
+func (m *Portion) Read(r *codec.Reader)   { m.Bytes = readByteCount(r, MaxPortion) }
 
 // Pull asks for the next bytes of the portion.
 type Pull struct{ Bytes int }
@@ -72,7 +61,17 @@ func (*Pulled) Kind() Kind               { return KindPulled }
 func (m *Pulled) Append(b []byte) []byte { return append(b, m.Piece...) }
 func (m *Pulled) Read(r *codec.Reader)   { m.Piece = readShares(r) }
 
-// Replayed has one server's shares of some saved batches, and the receipts of four servers for each.
+// Stored says what has become of a portion.
+type Stored struct {
+	// IsAll says that each of its shares is synced on the server's disk, or is cut or purged there.
+	IsAll bool
+}
+
+func (*Stored) Kind() Kind               { return KindStored }
+func (m *Stored) Append(b []byte) []byte { return codec.Bool(b, m.IsAll) }
+func (m *Stored) Read(r *codec.Reader)   { m.IsAll = r.Bool() }
+
+// Replayed has one server's shares of some saved batches, and the receipts of seven servers for each.
 type Replayed struct {
 	Count    int              // of the shares
 	Vouchers []quorum.Voucher // for the list of their names

@@ -43,9 +43,9 @@ func appendVouchers(b []byte, vouchers []quorum.Voucher) []byte {
 	return b
 }
 
-// readVouchers takes at most four leaves for each of so many shares, which bounds the signatures that a frame can have checked.
+// readVouchers takes at most seven leaves for each of so many shares, which bounds the signatures that a frame can have checked.
 func readVouchers(r *codec.Reader, shares int) []quorum.Voucher {
-	leavesLeft := disperse.Needed * shares
+	leavesLeft := disperse.Quorum * shares
 	vouchers := make([]quorum.Voucher, r.Count(leavesLeft, leastVoucherSize))
 	before := new(chain.Commit)
 	for i := range vouchers {

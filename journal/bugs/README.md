@@ -16,6 +16,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
 | [first-growth-overshoots-across-the-world.md](first-growth-overshoots-across-the-world.md) | Repair across the world can overfill a busy link when it begins |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
+| [four-new-keys-leave-a-backlog-unproven.md](four-new-keys-leave-a-backlog-unproven.md) | A relay's backlog cannot be proven once four of its signers have new keys |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
@@ -118,6 +119,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [awaiting-servers-ask-for-ever.md](awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [backdated-life-in-a-range.md](backdated-life-in-a-range.md) | A range of numbers did not show that a life was dated back |
 | [backlog-before-first-save.md](backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
+| [backlog-fills-a-small-disk.md](backlog-fills-a-small-disk.md) | A relay's backlog took the last byte of a small disk |
 | [bad-sector-hides-its-neighbours.md](bad-sector-hides-its-neighbours.md) | One bad sector hides up to a megabyte of sound shares |
 | [bad-sector-is-never-repaired.md](bad-sector-is-never-repaired.md) | A bad sector, as a real drive reports it, is not repaired, and stops the scrub or a start |
 | [ballast-gave-just-enough.md](ballast-gave-just-enough.md) | A ballast gave up just enough room, and accepted entries were lost |
@@ -453,6 +455,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [new-spool-loses-positions.md](new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
 | [next-cut-takes-a-held-period.md](next-cut-takes-a-held-period.md) | The next expiry could erase a held period that lay below the last cut |
 | [no-alert-for-a-waiting-emitter.md](no-alert-for-a-waiting-emitter.md) | No alert fired for an emitter that waited for an enrollment |
+| [no-expiry-after-four-lost-keys.md](no-expiry-after-four-lost-keys.md) | After four servers had lost their keys, nothing from before ever expired |
 | [no-habit-after-a-start-in-an-outage.md](no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage was refused in the next one |
 | [no-room-for-a-cut.md](no-room-for-a-cut.md) | A server with no room for a cut does not testify |
 | [not-hides-a-longer-address.md](not-hides-a-longer-address.md) | `--not 10.0.0.0/24` also hid 110.0.0.5 |
@@ -479,6 +482,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
 | [one-long-line-stopped-a-feed.md](one-long-line-stopped-a-feed.md) | One long line stopped a whole feed for good |
+| [one-new-key-spoils-a-backlog.md](one-new-key-spoils-a-backlog.md) | Re-keying one server made a relay's backlog worthless |
 | [one-odd-value-costs-an-array.md](one-odd-value-costs-an-array.md) | One `NaN` cost all 6,000 records of a posted array |
 | [one-reset-taints-equal-requests.md](one-reset-taints-equal-requests.md) | One reset connection gave every later equal request a finding |
 | [one-schedule-hangs.md](one-schedule-hangs.md) | The simulator said that a schedule's clock stood still, although it ran |
@@ -575,6 +579,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [rekey-under-the-wrong-number.md](rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
 | [relay-and-large-cluster-file.md](relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
 | [relay-draws-out-an-overload.md](relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
+| [relay-frees-what-is-not-stored.md](relay-frees-what-is-not-stored.md) | A relay freed shares that a server had only pulled, or had passed over |
 | [relay-keeps-closed-sessions.md](relay-keeps-closed-sessions.md) | One silent server and one stolen host could exhaust a relay's memory |
 | [relay-stops-during-a-welcome.md](relay-stops-during-a-welcome.md) | A relay that stops while it welcomes a host hangs up without a word |
 | [relays-admit-a-revoked-registrars-hosts.md](relays-admit-a-revoked-registrars-hosts.md) | Relays let the false hosts of a revoked registrar connect |
@@ -606,6 +611,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [repeated-search-overwrites-hits.md](repeated-search-overwrites-hits.md) | A repeated search overwrote the last copy of its hits |
 | [repeats-push-out-another-route.md](repeats-push-out-another-route.md) | A hostile relay's repeats push out the request that came by another route |
 | [repeats-while-a-commit-hangs.md](repeats-while-a-commit-hangs.md) | Repeated offers took memory without bound while a commit hung |
+| [replay-holds-up-repair-and-saves.md](replay-holds-up-repair-and-saves.md) | A replay held up repair, and with it a host's saves |
+| [replay-never-ends-on-a-narrow-link.md](replay-never-ends-on-a-narrow-link.md) | On a narrow link a relay sent the same backlog again and again |
+| [replay-takes-back-what-was-cut.md](replay-takes-back-what-was-cut.md) | A server with a new disk took expired entries from a relay |
 | [report-replaces-a-searchs-file.md](report-replaces-a-searchs-file.md) | The report of a search could replace one of that search's files |
 | [request-confirmed-at-an-older-place.md](request-confirmed-at-an-older-place.md) | A request was confirmed at the place of an older, equal one |
 | [request-stored-as-nuls.md](request-stored-as-nuls.md) | The start of a request was stored as NULs |

@@ -2,7 +2,7 @@
 
 Limit. [The limits](../../docs/limits.md#beyond-the-margin) state it: four destroyed disks are beyond the margin. It is a real loss, and no impossibility. Its test demands that it is reported.
 
-**Effect.** If the site with four servers is destroyed, all that was saved while three other servers were down or behind is lost, unless its host still has it and runs again. Four sites avoid this.
+**Effect.** If the site with four servers is destroyed, all that was saved while three other servers were down or behind is lost, unless its host still has it and runs again, or a relay that has kept running has it. Four sites avoid this.
 
 **Breaks.** 3, if a destroyed server counts as a crashed one.
 
@@ -14,7 +14,9 @@ Limit. [The limits](../../docs/limits.md#beyond-the-margin) state it: four destr
 
 **Cause.** Seven receipts can include only three from outside one site. A host now [puts back what it still has](host-keeps-what-servers-have-lost.md), but it may never run again, and its spool drops saved batches to make room.
 
-**What is left to try.** While a site is away, the servers of the third could each keep one of its shares too, before they sign.
+**What relays add.** A relay's backlog has the absent servers' shares, and [those now count](../backlogs-and-a-lost-site.md). Entries of direct hosts have none, and a backlog ends with its relay or its room.
+
+**What was decided against,** for [its cost on the links](../backlogs-and-a-lost-site.md#why-absent-servers-shares-are-not-kept-on-other-servers). While a site is away, the servers of the third could each keep one of its shares too, before they sign.
 
 *Wrong guess:* that this would let three servers read the entries, so that no fix is possible. Shares are ciphertext, of which a relay sees all. The checkpoint has the absent servers' key shares, wrapped to their keys.
 So the six that are left would have six key shares and six shares, and three would still learn nothing.

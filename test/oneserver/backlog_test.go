@@ -16,7 +16,7 @@ import (
 
 var replays = flag.Bool("replays", true, "the relays replay the absence to a server that returns, and keep 270 MB for each second of it")
 
-// sharesInABlock is about what a real relay's have. Each block has four commits of its own, which costs
+// sharesInABlock is about what a real relay's have. Each block has seven commits of its own, which costs
 // the server about as many signatures as a fleet's do.
 const sharesInABlock = 400
 
@@ -65,7 +65,7 @@ func (k *keptAbsence) endBlock() {
 		return
 	}
 	m := &wire.Replayed{Count: len(k.names), Shares: k.shares}
-	for server := 1; server <= disperse.Needed; server++ {
+	for server := 1; server <= disperse.Quorum; server++ {
 		m.Vouchers = append(m.Vouchers, offers.Voucher(k.Cluster, server, k.Servers[server].Link(), k.names...))
 	}
 	block := wire.AppendFrame(k.checkpoints, m)
@@ -78,15 +78,14 @@ func (k *keptAbsence) endBlock() {
 	k.checkpoints, k.shares, k.names, k.entries = block[:0], k.shares[:0], k.names[:0], 0
 }
 
-// replay returns once the server has pulled all, or ctx has ended.
+// replay returns once the server has stored all, or ctx has ended.
 func (e *relay) replay(ctx context.Context, kept *keptAbsence, taken *takenShares) {
 	conn, _, err := wire.Dial(ctx, e.Cluster, 0, wire.AsReplay(e.key))
 	must(err)
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	for i, p := range kept.portions {
-		left := uint64(len(kept.portions)-i-1) * wire.MaxPortion
-		err := relayBacklog.Offer(conn, p.frames, left)
+	for _, p := range kept.portions {
+		_, err := relayBacklog.Offer(conn, p.frames)
 		if ctx.Err() != nil {
 			return
 		}
@@ -94,5 +93,4 @@ func (e *relay) replay(ctx context.Context, kept *keptAbsence, taken *takenShare
 		now := min(int(time.Since(taken.began)/slice), len(taken.slices)-1)
 		taken.slices[now].replayed.Add(int64(p.entries))
 	}
-	<-ctx.Done() // the server has yet to store the last
 }

@@ -43,8 +43,8 @@ def replay(r: Run) -> None:
         with contextlib.ExitStack() as narrow_links:
             with r.on(r.dice.choice([do.kill, do.pause, do.cut]), three):
                 r.storm(r.dice.uniform(8, 20), {"host kill": 2, "host stop": 1, "relay kill": 0.3}, gap=3)
-                # Otherwise a replay would be over before any kill.
-                narrow_links.enter_context(r.on(do.cut, three, peers=[relay.name for relay in r.relays], delay=0.05, rate=2e5))
+                # Otherwise a replay would be over before any kill, or repair would have left it nothing to bring.
+                narrow_links.enter_context(r.on(do.cut, three, delay=0.05, rate=2e5))
             for _ in range(6):
                 r.sleep(0.5, 3)
                 kills_after_a_pull += any(has_replayed(server) for server in three)

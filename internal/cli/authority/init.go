@@ -82,7 +82,7 @@ func warnOfSites(cmd *cobra.Command, c *trust.Cluster) {
 		site := strings.ToLower(s.Site)
 		if n := sizes[site]; n >= disperse.Needed {
 			command.Say(cmd, "Warning: site %s has %d servers. Losing it stops writes, and whoever seizes it can read every entry.\n"+
-				"Three sites always leave one such site, and four (3, 3, 2, 2) need not.", s.Site, n)
+				"Three sites always leave one such site, so put one of its servers in a fourth: 3, 3, 3 and 1 are enough.", s.Site, n)
 		}
 		delete(sizes, site)
 	}

@@ -34,8 +34,9 @@ brings back seven receipts. It sees only ciphertext, and is not trusted: the hos
 checks every receipt itself. Give it about 1,000 hosts.
 
 While a server is away or slow, the relay keeps the shares that it misses on disk,
-and replays them when it is back. Nothing is lost with that backlog, which ends
-with the process: the server then catches up from its peers, and more slowly.
+and replays them when it is back. That backlog ends with the process, and the
+server then catches up from its peers alone. After four servers have lost their
+disks it may have the only fourth share of an entry, so stop no relay then.
 
 When it is told to stop, it sends its hosts to other relays and finishes what is
 open. /readyz succeeds while it reaches seven servers. It ends with exit code 1

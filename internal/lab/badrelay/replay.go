@@ -118,7 +118,7 @@ func (r *replayer) byLiars(batch *chain.Batch, trueOnes []quorum.Voucher) (vouch
 	return vouchers
 }
 
-// replayLies offers a server the false portions, until ctx ends. Each claims that much more is to come, to hold up its repair.
+// replayLies offers a server the false portions, until ctx ends.
 func (f *Front) replayLies(ctx context.Context, server int) {
 	var conn *wire.Conn
 	hangUp := func() {}
@@ -133,12 +133,17 @@ func (f *Front) replayLies(ctx context.Context, server int) {
 		if conn == nil {
 			conn, hangUp = f.callToReplay(ctx, server)
 		}
-		if conn == nil || backlog.Offer(conn, portion, 1<<40) != nil {
+		if conn == nil || !isTaken(conn, portion) {
 			hangUp()
 			conn = nil
 			_ = sleep(ctx, 100*time.Millisecond) // the next turn sees it if ctx has ended
 		}
 	}
+}
+
+func isTaken(conn *wire.Conn, portion []byte) bool {
+	_, err := backlog.Offer(conn, portion)
+	return err == nil
 }
 
 // callToReplay returns no connection if the server cannot be reached.

@@ -18,6 +18,10 @@ import (
 // force have ever signed a lie, and one of four signers has stored the record under the rules. Honest servers
 // store a marked record only once it is agreed (R9), and no rival of it can be agreed ever after. So receipts
 // of any age will do. They stand in for the four peers that serve a record in R15, and rest on the same keys.
+//
+// Whoever counts only four must know which keys are in force, and so must have heard six peers (R16). A server
+// that hears five, as after the loss of a site of four, counts all seven instead. To forge those takes seven
+// keys that it has not seen retired. Whoever has so many could as well pose as six of its peers.
 
 // A Voucher is one server's receipts, under one signature, for some of a list of names.
 type Voucher struct {
@@ -32,39 +36,35 @@ type VouchedLeaf struct {
 	Name int
 }
 
-// Vouch returns vouchers that have four receipts for each of some records, given all the receipts of each.
+// Vouch returns vouchers that have all the receipts of some records. Any three of a record's seven
+// signers may get new keys before it is shown, so none is left out.
 //
-// It prefers the commits that cover the most records. A liar that signs each record apart would otherwise
-// make the vouchers larger than the shares, and have a signature checked for each. It passes over those
-// that are dated well after four others, since the latest of the four dates the record.
+// CheckVouchers stops once it has enough, so their order matters. Those that cover the most records come first,
+// or a liar that signs each record apart would have a signature checked for each. Those that are dated
+// well after four others come last, since the receipts that are counted date the record.
 func Vouch(receipts [][]Receipt) []Voucher {
-	drafts := map[*Checked]*draft{}
+	var drafts []*draft
+	draftOf := map[*Checked]*draft{}
 	for first, end := range runsOf(receipts) {
-		for _, r := range receipts[first] {
-			if drafts[r.checked] == nil {
-				drafts[r.checked] = &draft{checked: r.checked}
+		latest := fourthTime(receipts[first]) + lateAfter.Microseconds()
+		for place, r := range receipts[first] {
+			d := draftOf[r.checked]
+			if d == nil {
+				d = &draft{checked: r.checked}
+				draftOf[r.checked] = d
+				drafts = append(drafts, d)
 			}
-			drafts[r.checked].covered += end - first
-		}
-	}
-
-	var chosen []*draft
-	for first, end := range runsOf(receipts) {
-		for _, c := range chooseFour(receipts[first], drafts) {
-			d := c.draft
-			if d.leaves == nil {
-				d.leaves = make([]VouchedLeaf, 0, d.covered)
-				chosen = append(chosen, d)
-			}
+			d.isLate = d.isLate || r.checked.commit.Time > latest
 			for name := first; name < end; name++ {
-				d.leaves = append(d.leaves, VouchedLeaf{Leaf: d.checked.leafOf(receipts[name][c.place].index), Name: name})
+				d.leaves = append(d.leaves, VouchedLeaf{Leaf: r.checked.leafOf(receipts[name][place].index), Name: name})
 			}
 		}
 	}
+	slices.SortStableFunc(drafts, func(a, b *draft) int { return cmp.Compare(b.worth(), a.worth()) })
 
-	vouchers := make([]Voucher, len(chosen))
+	vouchers := make([]Voucher, len(drafts))
 	var merger merkle.Merger
-	for i, d := range chosen {
+	for i, d := range drafts {
 		vouchers[i] = d.finish(receipts, &merger)
 	}
 	return vouchers
@@ -87,20 +87,6 @@ func runsOf(receipts [][]Receipt) iter.Seq2[int, int] {
 	}
 }
 
-func chooseFour(ofRecord []Receipt, drafts map[*Checked]*draft) [disperse.Needed]choice {
-	latest := fourthTime(ofRecord) + lateAfter.Microseconds()
-	choices := make([]choice, 0, disperse.Servers)
-	for place, r := range ofRecord {
-		c := choice{draft: drafts[r.checked], place: place}
-		if r.checked.commit.Time <= latest {
-			c.worth = c.covered
-		}
-		choices = append(choices, c)
-	}
-	slices.SortFunc(choices, byPreference)
-	return [disperse.Needed]choice(choices)
-}
-
 // lateAfter leaves room for clocks that differ.
 const lateAfter = 10 * time.Second
 
@@ -113,22 +99,19 @@ func fourthTime(receipts []Receipt) int64 {
 	return times[disperse.Liars]
 }
 
-// A choice is one of a record's receipts.
-type choice struct {
-	*draft
-	place int // among those
-	worth int // the records that its commit covers, or zero if it is late
-}
-
-func byPreference(a, b choice) int {
-	return cmp.Or(cmp.Compare(b.worth, a.worth), cmp.Compare(a.checked.commit.Server, b.checked.commit.Server))
-}
-
-// A draft is a commit that may become a voucher.
+// A draft is a commit that becomes a voucher.
 type draft struct {
 	checked *Checked
-	covered int           // records
-	leaves  []VouchedLeaf // of those for which it is chosen
+	leaves  []VouchedLeaf
+	isLate  bool
+}
+
+// worth is how many records the commit covers, or zero if it is late.
+func (d *draft) worth() int {
+	if d.isLate {
+		return 0
+	}
+	return len(d.leaves)
 }
 
 func (d *draft) finish(receipts [][]Receipt, merger *merkle.Merger) Voucher {
@@ -156,30 +139,61 @@ func CommitCounts(cluster *trust.Cluster, commit *chain.Commit, root chain.Hash)
 
 // Vouched is what the vouchers show of one name.
 type Vouched struct {
+	needed  int
 	signers disperse.Set
-	// Time is the latest that any signer gives. If the record was agreed, that is no earlier than an honest one's.
-	Time int64
+	times   [disperse.Quorum]int64 // of the signers, in the order in which they were counted
 }
 
-// WasAgreed reports whether four different servers have signed.
-func (v Vouched) WasAgreed() bool { return Believed(v.signers) }
+// WasAgreed reports whether enough different servers have signed.
+func (v Vouched) WasAgreed() bool { return v.signers.Len() >= v.needed }
 
-// CheckVouchers returns what some vouchers show of each of some marked batches.
+// Time returns the fourth earliest time that the signers of an agreed record give. That is no earlier than an honest one's.
+func (v Vouched) Time() int64 {
+	slices.Sort(v.times[:v.needed])
+	return v.times[disperse.Liars]
+}
+
+func (v *Vouched) count(commit *chain.Commit) {
+	server := int(commit.Server)
+	if v.WasAgreed() || v.signers.Has(server) {
+		return
+	}
+	v.times[v.signers.Len()] = commit.Time
+	v.signers = v.signers.With(server)
+}
+
+// SignersNeeded returns how many receipts show a server that a record was agreed, given how many peers' cluster files
+// and orders it has. If it has too few, no number does.
+func SignersNeeded(peers int) (signers int, isPossible bool) {
+	const six = disperse.Quorum - 1
+	if peers >= six {
+		return disperse.Needed, true
+	}
+	return disperse.Quorum, peers == six-1
+}
+
+// CheckVouchers returns what some vouchers show of each of some marked batches. SignersNeeded gives the number needed.
 //
 // The caller must have computed the names itself, from the shares. A weak receipt (R52) is for
 // another hash, and so does not count. A voucher that fails costs only the names that needed it.
-func CheckVouchers(names []chain.Hash, vouchers []Voucher, commitCounts CommitCheck) []Vouched {
+func CheckVouchers(names []chain.Hash, vouchers []Voucher, needed int, commitCounts CommitCheck) []Vouched {
 	shown := make([]Vouched, len(names))
+	for i := range shown {
+		shown[i].needed = needed
+	}
+	isOutside := func(l VouchedLeaf) bool { return l.Name < 0 || l.Name >= len(names) }
+	isOfUse := func(l VouchedLeaf) bool { return !shown[l.Name].WasAgreed() }
 	for i := range vouchers {
 		v := &vouchers[i]
+		if slices.ContainsFunc(v.Leaves, isOutside) || !slices.ContainsFunc(v.Leaves, isOfUse) {
+			continue
+		}
 		root, isWhole := v.root(names)
 		if !isWhole || !commitCounts(&v.Commit, root) {
 			continue
 		}
 		for _, l := range v.Leaves {
-			of := &shown[l.Name]
-			of.signers = of.signers.With(int(v.Commit.Server))
-			of.Time = max(of.Time, v.Commit.Time)
+			shown[l.Name].count(&v.Commit)
 		}
 	}
 	return shown
@@ -190,9 +204,6 @@ func (v *Voucher) root(names []chain.Hash) (root chain.Hash, isWhole bool) {
 	positions := make([]int, len(v.Leaves))
 	leaves := make([]chain.Hash, len(v.Leaves))
 	for i, l := range v.Leaves {
-		if l.Name < 0 || l.Name >= len(names) {
-			return chain.Hash{}, false
-		}
 		positions[i], leaves[i] = l.Leaf, names[l.Name]
 	}
 	return merkle.ClimbScattered(int(v.Commit.Size), positions, leaves, v.Proof)

@@ -13,7 +13,7 @@ import (
 )
 
 func checkVouchers(w *fixture.World, names []chain.Hash, vouchers []quorum.Voucher) []quorum.Vouched {
-	return quorum.CheckVouchers(names, vouchers, func(c *chain.Commit, root chain.Hash) bool { return quorum.CommitCounts(w.Cluster, c, root) })
+	return quorum.CheckVouchers(names, vouchers, disperse.Needed, func(c *chain.Commit, root chain.Hash) bool { return quorum.CommitCounts(w.Cluster, c, root) })
 }
 
 // R47.
@@ -34,14 +34,45 @@ func TestFourDifferentSignersShowAgreementAndNoFewer(t *testing.T) {
 		for server := range signers.All() {
 			vouchers = append(vouchers, all[server], all[server])
 		}
-		if quorum.CheckVouchers(names, vouchers, counts)[0].WasAgreed() != (serversIn(signers) >= 4) {
-			t.Fatalf("the signers %010b are misjudged", signers)
+		for _, needed := range []int{4, 7} {
+			if quorum.CheckVouchers(names, vouchers, needed, counts)[0].WasAgreed() != (serversIn(signers) >= needed) {
+				t.Fatalf("the signers %010b are misjudged where %d are needed", signers, needed)
+			}
+		}
+	}
+}
+
+// R47.
+func TestFourSignersTakeSixPeersAndSevenTakeFive(t *testing.T) {
+	for peers, want := range []int{0, 0, 0, 0, 0, 7, 4, 4, 4, 4} {
+		signers, isPossible := quorum.SignersNeeded(peers)
+		if isPossible != (want > 0) || isPossible && signers != want {
+			t.Errorf("with %d peers, the answer is %d and %v", peers, signers, isPossible)
+		}
+	}
+}
+
+// R47.
+func TestVouchersOutlastTheKeysOfAnyThreeSigners(t *testing.T) {
+	w := fixture.New()
+	names := []chain.Hash{{1}}
+	var receipts []quorum.Receipt
+	for server := range disperse.Quorum {
+		v := offers.Voucher(w.Cluster, server, w.Servers[server].Link(), names...)
+		checked, _ := quorum.Check(w.Cluster, server, quorum.SignedCommit{Commit: v.Commit}, names)
+		receipts = append(receipts, checked.Receipt(0))
+	}
+	vouchers := quorum.Vouch([][]quorum.Receipt{receipts})
+	for retired := range disperse.Set(1 << disperse.Quorum) {
+		isCurrent := func(c *chain.Commit, _ chain.Hash) bool { return !retired.Has(int(c.Server)) }
+		if quorum.CheckVouchers(names, vouchers, disperse.Needed, isCurrent)[0].WasAgreed() != (retired.Len() <= 3) {
+			t.Fatalf("the record is misjudged once the keys of %07b are retired", retired)
 		}
 	}
 }
 
 // Servers 0 to 2 sign each record apart, and the others all of them at once, among other relays' records.
-func TestARelayShowsTheCheapestReceipts(t *testing.T) {
+func TestOnlyTheCheapestReceiptsAreChecked(t *testing.T) {
 	w := fixture.New()
 	check := func(server int, hashes ...chain.Hash) *quorum.Checked {
 		v := offers.Voucher(w.Cluster, server, w.Servers[server].Link(), hashes...)
@@ -66,8 +97,13 @@ func TestARelayShowsTheCheapestReceipts(t *testing.T) {
 
 	vouchers := quorum.Vouch(receipts)
 	isUnproven := func(v quorum.Vouched) bool { return !v.WasAgreed() }
-	if agreed := checkVouchers(w, names, vouchers); len(vouchers) != 4 || slices.ContainsFunc(agreed, isUnproven) {
-		t.Errorf("%d vouchers show %v", len(vouchers), agreed)
+	signatures := 0
+	agreed := quorum.CheckVouchers(names, vouchers, disperse.Needed, func(c *chain.Commit, root chain.Hash) bool {
+		signatures++
+		return quorum.CommitCounts(w.Cluster, c, root)
+	})
+	if signatures != 4 || slices.ContainsFunc(agreed, isUnproven) {
+		t.Errorf("%d signatures show %v", signatures, agreed)
 	}
 	names[1][0]++
 	if checkVouchers(w, names, vouchers)[1].WasAgreed() {
@@ -90,8 +126,11 @@ func TestLiarsDoNotDateWhatAnHonestRelayReplays(t *testing.T) {
 		checked, _ := quorum.Check(w.Cluster, server, quorum.SignedCommit{Commit: commit}, names)
 		receipts = append(receipts, checked.Receipt(0))
 	}
-	shown := checkVouchers(w, names, quorum.Vouch([][]quorum.Receipt{receipts}))[0]
-	if !shown.WasAgreed() || shown.Time != saved.UnixMicro() {
-		t.Errorf("the vouchers show %+v", shown)
+	counts := func(c *chain.Commit, root chain.Hash) bool { return quorum.CommitCounts(w.Cluster, c, root) }
+	for _, needed := range []int{disperse.Needed, disperse.Quorum} {
+		shown := quorum.CheckVouchers(names, quorum.Vouch([][]quorum.Receipt{receipts}), needed, counts)[0]
+		if !shown.WasAgreed() || shown.Time() != saved.UnixMicro() {
+			t.Errorf("the vouchers show %+v", shown)
+		}
 	}
 }

@@ -1,12 +1,15 @@
 // Package backlog keeps, on a relay's disk, the shares of saved batches that a server has missed, and
 // replays them when that server asks (R47). The server then catches up without any work of its peers.
 //
-// Nothing here bears on a promise. The server checks all that it is replayed, and repairs from its peers
-// whatever it is not. So the files are never synced, the oldest are dropped when room is short, and
-// none has a name: they end with the process, and there is no format to keep.
+// No promise rests on a backlog while at most three servers are faulty. The server checks all that it is replayed,
+// and repairs from its peers whatever it is not. So the files are never synced, and none has a name: they end
+// with the process, and there is no format to keep.
+//
+// But once four of a batch's seven signers are destroyed, only the shares in here can still save it. So a file is let go
+// only when its server says that all of it is stored, when the retention has passed, or when room is short.
 //
 //	encoder.go   what the files have
-//	queue.go     one server's files, and how far it has pulled them
+//	queue.go     one server's files, and how far it has stored them
 //	deliver.go   the connection on which it pulls
 package backlog
 
@@ -57,6 +60,7 @@ type Backlog struct {
 	encoders    [disperse.Servers]Encoder // of each queue's last file
 	own         []fanout.Missed           // of one server
 	block       []byte
+	diskSize    int64
 	mayWarnFrom time.Time
 }
 
@@ -77,7 +81,7 @@ func CheckDir(disk durable.FS, dir string) error {
 
 // Stats are a backlog's figures.
 type Stats struct {
-	Waiting [disperse.Servers]int64 // bytes that each server has yet to pull
+	Waiting [disperse.Servers]int64 // bytes that each server has yet to store
 	// These count from the start.
 	Replayed  uint64 // bytes
 	Dropped   uint64 // bytes that were too old, or had to make room
@@ -111,9 +115,10 @@ func (b *Backlog) Run(ctx context.Context) {
 		}
 		missed = b.config.Source.TakeMissed(missed[:0])
 		connected := b.config.Source.Stats().Connected
+		expired := time.Now().Add(-b.config.Cluster().Retention()) // no cut reaches these files
 		for server := range disperse.Servers {
 			b.write(server, missed)
-			b.dropped.Add(b.queues[server].dropBegunBefore(time.Now().Add(-wire.LongestBacklog)))
+			b.dropped.Add(b.queues[server].dropBegunBefore(expired))
 			b.review(ctx, &tasks, &couriers[server], server, connected.Has(server))
 		}
 		clear(missed)
@@ -143,16 +148,19 @@ func (b *Backlog) write(server int, missed []fanout.Missed) {
 
 // writeBlock leaves no hole in a file. Each block builds on those before it, so after a failure the file takes no more.
 func (b *Backlog) writeBlock(server int, missed []fanout.Missed) error {
+	if err := b.makeRoom(); err != nil {
+		return err
+	}
 	q := &b.queues[server]
 	encoder := &b.encoders[server]
-	f := q.beginWriting(b.fileSize())
+	f := q.beginWriting(b.fileSize(), b.config.Cluster().Retention()/partWritten)
 	if f != nil && !encoder.HasSlotsFor(len(missed)) {
 		q.endWriting(f, 0)
 		f = nil
 	}
 	if f == nil {
 		var err error
-		f, err = b.createFile()
+		f, err = createFile(b.config.Machine.Disk(), b.config.Dir)
 		if err != nil {
 			return err
 		}
@@ -173,7 +181,9 @@ func (b *Backlog) writeBlock(server int, missed []fanout.Missed) error {
 	return nil
 }
 
-func (b *Backlog) fileSize() int64 { return min(b.config.Limit/leastFiles, largestFile) }
+func (b *Backlog) fileSize() int64 {
+	return min(b.config.Limit/leastFiles, b.diskSize/leastFiles, largestFile)
+}
 
 func (b *Backlog) size() (bytes int64) {
 	for server := range b.queues {
@@ -184,24 +194,26 @@ func (b *Backlog) size() (bytes int64) {
 
 var errNoRoom = errors.New("less than a tenth of the disk is free")
 
-// createFile gives up old files for the new one while the disk is short of room, since others need that disk too.
-func (b *Backlog) createFile() (*file, error) {
+// makeRoom comes before each block. It gives up old files while the disk is short of room, since others need that disk too.
+func (b *Backlog) makeRoom() error {
 	disk := b.config.Machine.Disk()
 	if err := disk.MkdirAll(b.config.Dir); err != nil {
-		return nil, err
+		return err
 	}
 	free, total, err := disk.Space(b.config.Dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	lacking := total/partLeftFree - free
+	b.diskSize = total
+	const largestBlock = wire.MaxPortion
+	lacking := total/partLeftFree + largestBlock - free
 	for lacking > 0 && b.size() > 0 {
 		lacking -= b.dropOldest()
 	}
 	if lacking > 0 {
-		return nil, errNoRoom
+		return errNoRoom
 	}
-	return createFile(disk, b.config.Dir)
+	return nil
 }
 
 // dropOldest drops the oldest file of all, and returns its size.
@@ -218,14 +230,17 @@ func (b *Backlog) dropOldest() (freed int64) {
 	if oldest == nil {
 		return 0
 	}
-	freed, unpulled := oldest.dropFirst()
-	b.dropped.Add(uint64(unpulled))
+	freed, unstored := oldest.dropFirst()
+	b.dropped.Add(uint64(unstored))
 	return freed
 }
 
 func (b *Backlog) dropAll() {
 	for server := range b.queues {
-		b.queues[server].dropBegunBefore(time.Now().Add(time.Hour))
+		unstored := b.queues[server].dropBegunBefore(time.Now().Add(time.Hour))
+		if unstored > 0 {
+			b.config.Log.Warn("a backlog ends with the relay, so its server has to catch up from its peers", "server", server, "bytes", unstored)
+		}
 	}
 }
 

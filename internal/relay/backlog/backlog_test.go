@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -50,6 +51,9 @@ type rig struct {
 	breakEvery int
 	queue      time.Duration
 	conn       net.Conn
+	pieceTakes time.Duration       // on the relay's link, after it was pulled
+	refused    map[chain.Hash]bool // the server has no room for these
+	storeFails bool                // it is stopped before it has synced
 }
 
 func withRig(t *testing.T, limit int64, test func(r *rig)) {
@@ -60,6 +64,10 @@ func withRig(t *testing.T, limit int64, test func(r *rig)) {
 			addresses = append(addresses, fmt.Sprintf("10.0.0.%d:7400", server+1))
 		}
 		r := &rig{World: fixture.New(addresses...), t: t, stored: map[chain.Hash][]byte{}}
+		r.Cluster.RetentionDays = 1
+		if err := r.Cluster.Sign(r.Authority); err != nil {
+			t.Fatal(err)
+		}
 		for i := range 3 {
 			h := r.Enroll(fmt.Sprint("web-", i), 1)
 			c := h.Begin()
@@ -165,15 +173,19 @@ func (r *rig) Queue() time.Duration {
 	return r.queue
 }
 
-func (r *rig) AwaitCluster(context.Context) (*trust.Cluster, error) { return r.Cluster, nil }
-func (r *rig) Pay(budget.Work)                                      {}
-func (r *rig) Hold(int) error                                       { return nil }
-func (r *rig) Release(int)                                          {}
-func (r *rig) Ample() bool                                          { return true }
-func (r *rig) PayAhead(int, int) error                              { return nil }
+func (r *rig) AwaitCluster(context.Context) (*trust.Cluster, int, error) {
+	return r.Cluster, disperse.Needed, nil
+}
 
-func (r *rig) Holds(*chain.Checkpoint) bool  { return false }
-func (r *rig) Check(*chain.Checkpoint) error { return nil }
+func (r *rig) Pay(budget.Work)         {}
+func (r *rig) Hold(int) error          { return nil }
+func (r *rig) Release(int)             {}
+func (r *rig) Ample() bool             { return true }
+func (r *rig) PayAhead(int, int) error { return nil }
+
+func (r *rig) Holds(*chain.Checkpoint) bool               { return false }
+func (r *rig) Lacks(*chain.Checkpoint, *chain.Share) bool { return true }
+func (r *rig) Check(*chain.Checkpoint) error              { return nil }
 
 func (r *rig) AwaitPiece(_ context.Context, wanted int) (int, error) {
 	time.Sleep(time.Millisecond)
@@ -181,6 +193,9 @@ func (r *rig) AwaitPiece(_ context.Context, wanted int) (int, error) {
 }
 
 func (r *rig) NotePiece(int) {
+	var takes time.Duration
+	r.locked(func() { takes = r.pieceTakes })
+	time.Sleep(takes)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.pieces++
@@ -190,16 +205,89 @@ func (r *rig) NotePiece(int) {
 	}
 }
 
-func (r *rig) Store(runs []replay.Proven) (added int, err error) {
+func (r *rig) Store(runs []replay.Proven) (added int, isAll bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.storeFails {
+		return 0, false, errors.New("stopped")
+	}
 	before := len(r.stored)
+	isAll = true
 	for _, run := range runs {
 		for _, share := range run.Shares {
+			if r.refused[share.Fingerprint] {
+				isAll = false
+				continue
+			}
 			r.stored[share.Fingerprint] = bytes.Clone(share.Data)
 		}
 	}
-	return len(r.stored) - before, nil
+	return len(r.stored) - before, isAll, nil
+}
+
+func TestWhatWasPulledAndNotStoredIsKept(t *testing.T) {
+	withRig(t, 1<<30, func(r *rig) {
+		r.save(20, 100)
+		r.locked(func() { r.isBack, r.storeFails = true, true })
+		time.Sleep(time.Minute)
+		r.locked(func() { r.storeFails = false })
+		if _, all := r.bringBack(); all != len(r.saved) {
+			r.t.Errorf("it has got %d of %d", all, len(r.saved))
+		}
+	})
+}
+
+func TestAShareThatWasLeftOutIsOfferedAgainAndHoldsUpNoOther(t *testing.T) {
+	withRig(t, 32<<20, func(r *rig) {
+		r.save(500, 100_000)
+		r.locked(func() { r.isBack, r.refused = true, map[chain.Hash]bool{r.saved[1].Fingerprint: true} })
+		for range 24 {
+			time.Sleep(5 * time.Minute)
+			r.save(3, 100)
+		}
+		time.Sleep(time.Minute)
+		r.locked(func() {
+			if len(r.stored) != len(r.saved)-1 {
+				r.t.Errorf("it has got %d of %d", len(r.stored), len(r.saved))
+			}
+			r.refused = nil
+		})
+		if waiting := r.backlog.Stats().Waiting[absent]; waiting == 0 || waiting > 2*r.backlog.fileSize() {
+			r.t.Errorf("%d bytes are waiting, in place of one file", waiting)
+		}
+		if _, all := r.bringBack(); all != len(r.saved) {
+			r.t.Errorf("it has got %d of %d", all, len(r.saved))
+		}
+	})
+}
+
+// R26.
+func TestALiarThatStoresNothingIsSentLittleAgain(t *testing.T) {
+	withRig(t, 32<<20, func(r *rig) {
+		r.save(1000, 100_000)
+		refused := map[chain.Hash]bool{}
+		for _, batch := range r.saved {
+			refused[batch.Fingerprint] = true
+		}
+		r.locked(func() { r.isBack, r.refused = true, refused })
+		const seconds = 300
+		time.Sleep(seconds * time.Second)
+		if sent := r.backlog.Stats().Replayed; sent > seconds*repeatedPerSecond/8 {
+			r.t.Errorf("it was sent %d bytes", sent)
+		}
+	})
+}
+
+// The server's own link is wide, so it pulls all at once. The relay's carries 100 kB a second.
+func TestABacklogGoesOnceThroughANarrowLink(t *testing.T) {
+	withRig(t, 1<<30, func(r *rig) {
+		r.save(200, 100_000)
+		size := r.backlog.size()
+		r.locked(func() { r.pieceTakes = time.Second / 2 })
+		if _, all := r.bringBack(); all != len(r.saved) || r.backlog.Stats().Replayed != uint64(size) {
+			r.t.Errorf("it has got %d of %d, for %d bytes of %d", all, len(r.saved), r.backlog.Stats().Replayed, size)
+		}
+	})
 }
 
 func TestAServerPullsAllThatItHasMissed(t *testing.T) {
@@ -220,7 +308,7 @@ func TestAServerPullsAllThatItHasMissed(t *testing.T) {
 func TestASlowServerIsReplayedWhatItMissesAsItGoes(t *testing.T) {
 	withRig(t, 1<<30, func(r *rig) {
 		r.locked(func() { r.isBack = true })
-		for _, pause := range []time.Duration{0, time.Second, idleFor - 2*collectEvery, idleFor, 2 * longestWritten, 0} {
+		for _, pause := range []time.Duration{0, time.Second, idleFor - 2*collectEvery, idleFor, 10 * time.Minute, 0} {
 			r.save(5, 100)
 			time.Sleep(2*collectEvery + pause)
 			r.locked(func() {
@@ -282,12 +370,12 @@ func TestBeyondTheLimitTheOldestAreDropped(t *testing.T) {
 }
 
 // Neither a cut nor a purge reaches a relay's disk.
-func TestNothingIsKeptForMoreThanAnHour(t *testing.T) {
+func TestSharesAreKeptForTheRetentionAndNoLonger(t *testing.T) {
 	withRig(t, 1<<30, func(r *rig) {
 		r.save(10, 100)
-		time.Sleep(time.Hour / 2)
+		time.Sleep(r.Cluster.Retention() / 8)
 		r.save(7, 100)
-		time.Sleep(time.Hour / 2)
+		time.Sleep(r.Cluster.Retention() * 7 / 8)
 		if newest, all := r.bringBack(); newest != 7 || all != 7 {
 			r.t.Errorf("it has got %d shares, of which %d are the newest", all, newest)
 		}
@@ -324,6 +412,22 @@ func TestATenthOfTheDiskIsLeftFree(t *testing.T) {
 		r.disk.SetCapacity(1 << 30)
 		r.save(7, 100)
 		if newest, all := r.bringBack(); newest != 7 || all != 7 {
+			r.t.Errorf("it has got %d shares, of which %d are the newest", all, newest)
+		}
+	})
+}
+
+func TestAFileThatGrowsDoesNotFillASmallDisk(t *testing.T) {
+	const capacity = 16 << 20
+	withRig(t, 1<<30, func(r *rig) {
+		r.disk.SetCapacity(capacity)
+		for range 20 {
+			r.save(40, 100_000)
+			if free := capacity - r.disk.Used(); free < capacity/10 {
+				r.t.Fatalf("%d bytes are free", free)
+			}
+		}
+		if newest, all := r.bringBack(); newest != all || all < 250 {
 			r.t.Errorf("it has got %d shares, of which %d are the newest", all, newest)
 		}
 	})

@@ -39,7 +39,7 @@ func (b *Backlog) review(ctx context.Context, tasks *sync.WaitGroup, c *courier,
 		c.restUntil = time.Now().Add(c.rest / 2)
 		return
 	}
-	if b.queues[server].waiting() == 0 || time.Now().Before(c.restUntil) || time.Now().Before(c.paidAt) {
+	if time.Now().Before(c.restUntil) || time.Now().Before(c.paidAt) || !b.queues[server].isDue() {
 		return
 	}
 
@@ -63,7 +63,7 @@ func (b *Backlog) review(ctx context.Context, tasks *sync.WaitGroup, c *courier,
 	})
 }
 
-// deliver replays a server's backlog, and returns nil once that has been empty for a while.
+// deliver replays a server's backlog, and returns nil once nothing has been due for a while.
 func (b *Backlog) deliver(ctx context.Context, server int) error {
 	cluster := b.config.Cluster()
 	conn, _, err := wire.DialWithLimit(ctx, b.config.Machine, cluster, server, b.config.Credentials, fanout.UsualFrame(cluster))
@@ -86,13 +86,14 @@ func (b *Backlog) deliver(ctx context.Context, server int) error {
 		size := int(p.to - p.from)
 		bytes = slices.Grow(bytes[:0], size)[:size]
 		if _, err := p.file.ReadAt(bytes, p.from); err != nil {
-			q.discard(p)
+			q.noteUnreadable(p)
 			return fmt.Errorf("reading the backlog: %w", err)
 		}
-		if err := Offer(conn, bytes, uint64(p.left)); err != nil {
+		isAllStored, err := Offer(conn, bytes)
+		if err != nil {
 			return err
 		}
-		q.notePulled(p)
+		q.noteAnswer(p, isAllStored)
 		b.replayed.Add(uint64(size))
 		b.giveWay(ctx)
 		lastAt = time.Now()
@@ -117,28 +118,39 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// Offer offers a server one portion, and returns once it has pulled all of it.
-func Offer(conn *wire.Conn, portion []byte, left uint64) error {
+// Offer offers a server one portion, and returns what the server says once it has pulled and stored that.
+func Offer(conn *wire.Conn, portion []byte) (isAllStored bool, err error) {
 	conn.SetDeadline(time.Now().Add(pullPatience))
-	if err := conn.Send(&wire.Portion{Bytes: len(portion), Left: left}); err != nil {
-		return err
+	if err := conn.Send(&wire.Portion{Bytes: len(portion)}); err != nil {
+		return false, err
 	}
 	for len(portion) > 0 {
-		var pull wire.Pull
-		if err := conn.Expect(&pull); err != nil {
-			return err
+		sent, err := sendPiece(conn, portion)
+		if err != nil {
+			return false, err
 		}
-		// A liar that pulls a byte at a time would have the relay make a system call for each (R26).
-		if pull.Bytes > len(portion) || pull.Bytes < min(wire.MinPull, len(portion)) {
-			return errors.New("it pulls more than was offered, or too little")
-		}
-		if err := conn.Queue(&wire.Pulled{Piece: portion[:pull.Bytes]}); err != nil {
-			return err
-		}
-		if err := conn.FlushAsOne(); err != nil {
-			return err
-		}
-		portion = portion[pull.Bytes:]
+		portion = portion[sent:]
+		conn.SetDeadline(time.Now().Add(pullPatience))
 	}
-	return nil
+	var stored wire.Stored
+	if err := conn.Expect(&stored); err != nil {
+		return false, err
+	}
+	return stored.IsAll, nil
+}
+
+// sendPiece answers the server's next pull from what is left of a portion.
+func sendPiece(conn *wire.Conn, left []byte) (sent int, err error) {
+	var pull wire.Pull
+	if err := conn.Expect(&pull); err != nil {
+		return 0, err
+	}
+	// A liar that pulls a byte at a time would have the relay make a system call for each (R26).
+	if pull.Bytes > len(left) || pull.Bytes < min(wire.MinPull, len(left)) {
+		return 0, errors.New("it pulls more than was offered, or too little")
+	}
+	if err := conn.Queue(&wire.Pulled{Piece: left[:pull.Bytes]}); err != nil {
+		return 0, err
+	}
+	return pull.Bytes, conn.FlushAsOne()
 }

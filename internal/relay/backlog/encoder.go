@@ -21,10 +21,10 @@ type Encoder struct {
 
 // blockLength returns how many of some batches go into the next block.
 //
-// A batch adds at most a checkpoint and four receipts to its share, so even the largest block fits into a portion.
+// A batch adds at most a checkpoint and seven receipts to its share, so even the largest block fits into a portion.
 func blockLength(missed []fanout.Missed) (count int) {
 	size := 0
-	for count < min(len(missed), wire.MaxReplayed) && size < blockSize {
+	for count < min(len(missed), mostInBlock) && size < blockSize {
 		size += wire.MaxShareOverhead + int(missed[count].Batch.Size)/disperse.Needed
 		count++
 	}

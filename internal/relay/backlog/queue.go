@@ -17,9 +17,15 @@ type file struct {
 	begunAt time.Time
 
 	ends      []int64 // of its blocks; only the writer changes this
-	pulled    int64   // how much the server has been sent on the present connection
 	isClosed  bool    // it takes no more blocks
 	isWriting bool    // one is being added
+
+	// A file is sent from its beginning, since each block builds on those before it. These are of the present pass.
+	sent         int64 // how much the server has answered for
+	hasLeftovers bool  // it has not stored all of that
+
+	passes    int // that have had leftovers
+	restUntil time.Time
 }
 
 // createFile returns a file that has no name, so that its room is free again once the process ends.
@@ -43,12 +49,24 @@ func (f *file) size() int64 {
 	return f.ends[len(f.ends)-1]
 }
 
+// unstored returns the bytes of which the server may still lack something.
+func (f *file) unstored() int64 {
+	if f.hasLeftovers {
+		return f.size()
+	}
+	return f.size() - f.sent
+}
+
+func (f *file) isDue() bool { return f.sent < f.size() && !time.Now().Before(f.restUntil) }
+
 // A queue has one server's files, oldest first. One goroutine writes, and one delivers. Neither
 // uses the disk while it holds the lock.
 type queue struct {
 	mu    sync.Mutex
 	files []*file
 	bytes int64 // of all of them
+	// current is the one of them that is being sent, if any. The server has its slots bound.
+	current *file
 }
 
 func (q *queue) size() int64 {
@@ -57,14 +75,21 @@ func (q *queue) size() int64 {
 	return q.bytes
 }
 
-// waiting returns the bytes that the server has yet to pull.
+// waiting returns the bytes that the server has yet to store.
 func (q *queue) waiting() int64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.files) == 0 {
-		return 0
+	if q.current == nil {
+		return q.bytes
 	}
-	return q.bytes - q.files[0].pulled
+	return q.bytes - q.current.size() + q.current.unstored()
+}
+
+// isDue reports whether there is something to send now.
+func (q *queue) isDue() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.ContainsFunc(q.files, (*file).isDue)
 }
 
 func (q *queue) add(f *file) {
@@ -74,7 +99,7 @@ func (q *queue) add(f *file) {
 }
 
 // beginWriting returns the last file if it takes another block, and otherwise nil.
-func (q *queue) beginWriting(fileSize int64) *file {
+func (q *queue) beginWriting(fileSize int64, longestWritten time.Duration) *file {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.files) == 0 {
@@ -94,7 +119,7 @@ func (q *queue) endWriting(f *file, written int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	f.isWriting = false
-	f.isClosed = written == 0
+	f.isClosed = f.isClosed || written == 0
 	if written > 0 {
 		f.ends = append(f.ends, f.size()+int64(written))
 		q.bytes += int64(written)
@@ -103,16 +128,12 @@ func (q *queue) endWriting(f *file, written int) {
 
 // removeIfEmpty is for a file that has just been closed. A disk that takes nothing would otherwise leave one at each try.
 func (q *queue) removeIfEmpty(f *file) {
-	q.mu.Lock()
-	place := slices.Index(q.files, f)
-	isRemoved := place >= 0 && f.size() == 0
-	if isRemoved {
-		q.files = slices.Delete(q.files, place, place+1)
-	}
-	q.mu.Unlock()
-	if isRemoved {
-		f.Close()
-	}
+	q.drop(func() *file {
+		if f.size() > 0 {
+			return nil
+		}
+		return f
+	})
 }
 
 // oldest returns when the first file was begun.
@@ -125,39 +146,49 @@ func (q *queue) oldest() (begunAt time.Time, hasFile bool) {
 	return q.files[0].begunAt, true
 }
 
-// dropFirstIf drops the first file if something is true of it, and returns it or nil.
-func (q *queue) dropFirstIf(isUnwanted func(*file) bool) *file {
-	var dropped *file
+// drop calls choose under the lock, and drops the file that it returns, unless that is nil or gone already.
+// It returns the file's size, and how much of that was not stored.
+func (q *queue) drop(choose func() *file) (size, unstored int64) {
 	q.mu.Lock()
-	if len(q.files) > 0 && isUnwanted(q.files[0]) {
-		dropped = q.files[0]
-		q.files = slices.Delete(q.files, 0, 1)
-		q.bytes -= dropped.size()
-	}
-	q.mu.Unlock()
-	if dropped != nil {
-		dropped.Close()
-	}
-	return dropped
-}
-
-// dropFirst is for the writer. It returns the first file's size, and how much of it was not pulled.
-func (q *queue) dropFirst() (size, unpulled int64) {
-	f := q.dropFirstIf(func(*file) bool { return true })
-	if f == nil {
+	f := choose()
+	place := slices.Index(q.files, f)
+	if place < 0 {
+		q.mu.Unlock()
 		return 0, 0
 	}
-	return f.size(), f.size() - f.pulled
+	q.files = slices.Delete(q.files, place, place+1)
+	size, unstored = f.size(), f.unstored()
+	q.bytes -= size
+	if q.current == f {
+		q.current = nil
+	}
+	q.mu.Unlock()
+	f.Close()
+	return size, unstored
 }
 
-// dropBegunBefore is for the writer too, and returns the bytes that were not pulled.
-func (q *queue) dropBegunBefore(limit time.Time) (unpulled uint64) {
-	for {
-		f := q.dropFirstIf(func(f *file) bool { return f.begunAt.Before(limit) })
-		if f == nil {
-			return unpulled
+// dropFirstIf is for the writer. It drops the first file if something is true of it.
+func (q *queue) dropFirstIf(isUnwanted func(*file) bool) (size, unstored int64) {
+	return q.drop(func() *file {
+		if len(q.files) == 0 || !isUnwanted(q.files[0]) {
+			return nil
 		}
-		unpulled += uint64(f.size() - f.pulled)
+		return q.files[0]
+	})
+}
+
+func (q *queue) dropFirst() (size, unstored int64) {
+	return q.dropFirstIf(func(*file) bool { return true })
+}
+
+// dropBegunBefore returns the bytes that were not stored.
+func (q *queue) dropBegunBefore(limit time.Time) (allUnstored uint64) {
+	for {
+		size, unstored := q.dropFirstIf(func(f *file) bool { return f.begunAt.Before(limit) })
+		if size == 0 {
+			return allUnstored
+		}
+		allUnstored += uint64(unstored)
 	}
 }
 
@@ -165,49 +196,83 @@ func (q *queue) dropBegunBefore(limit time.Time) (unpulled uint64) {
 type portion struct {
 	file     *file
 	from, to int64
-	left     int64 // bytes of the queue after it
 }
 
 // next returns what the server is to be offered now, if there is anything.
 func (q *queue) next() (p portion, found bool) {
-	isFinished := func(f *file) bool { return f.isClosed && f.pulled == f.size() }
-	for q.dropFirstIf(isFinished) != nil {
-	}
+	q.drop(func() *file {
+		// The last file stays current while it may grow, unless another is waiting.
+		isOver := q.isSentWhole() && (q.current.isClosed || slices.ContainsFunc(q.files, (*file).isDue))
+		if !isOver {
+			return nil
+		}
+		return q.endPass()
+	})
 
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.files) == 0 || q.files[0].pulled == q.files[0].size() {
+	if q.current == nil {
+		if place := slices.IndexFunc(q.files, (*file).isDue); place >= 0 {
+			q.current = q.files[place]
+		}
+	}
+	f := q.current
+	if f == nil || f.sent == f.size() {
 		return portion{}, false
 	}
-	f := q.files[0]
-	fitting, _ := slices.BinarySearch(f.ends, f.pulled+wire.MaxPortion+1)
-	to := f.ends[fitting-1]
-	return portion{file: f, from: f.pulled, to: to, left: q.bytes - to}, true
+	fitting, _ := slices.BinarySearch(f.ends, f.sent+wire.MaxPortion+1)
+	return portion{file: f, from: f.sent, to: f.ends[fitting-1]}, true
 }
 
-// notePulled moves on past a portion, unless its file has been dropped meanwhile.
-func (q *queue) notePulled(p portion) {
+// isSentWhole reports whether the server has answered for all of the current file. The caller holds the lock.
+func (q *queue) isSentWhole() bool {
+	return q.current != nil && q.current.sent == q.current.size() && !q.current.isWriting
+}
+
+// endPass lets go of the current file, and returns it if it can be dropped. The caller holds the lock.
+//
+// One with leftovers rests, and the others pass it meanwhile. A server may lack the room or the peers for days, and a liar
+// may never store anything. So the rest grows with the queue, which bounds the rate of all that is sent again (R26).
+func (q *queue) endPass() (stored *file) {
+	f := q.current
+	if q.isSentWhole() && !f.hasLeftovers {
+		return f
+	}
+	if f.hasLeftovers {
+		rest := firstRetry + time.Duration(float64(q.bytes)/repeatedPerSecond*float64(time.Second))
+		f.restUntil = time.Now().Add(rest << min(f.passes, mostDoublings))
+		f.passes++
+	}
+	q.current, f.sent, f.hasLeftovers = nil, 0, false
+	return nil
+}
+
+// noteAnswer moves on past a portion.
+func (q *queue) noteAnswer(p portion, isAllStored bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.files) > 0 && q.files[0] == p.file {
-		p.file.pulled = p.to
-	}
+	p.file.sent = p.to
+	p.file.hasLeftovers = p.file.hasLeftovers || !isAllStored
 }
 
-// discard drops the file of a portion that cannot be read.
-func (q *queue) discard(p portion) {
-	q.dropFirstIf(func(f *file) bool { return f == p.file && !f.isWriting })
+// noteUnreadable is for a portion that cannot be read. The connection then ends, and the file is tried again after a rest.
+func (q *queue) noteUnreadable(p portion) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	p.file.isClosed, p.file.hasLeftovers = true, true
 }
 
-// rewind is for the end of a connection, with which the server forgets the slots. A file that
-// it has not pulled to the end begins again. It returns how many bytes will thus be sent twice.
+// rewind is for the end of a connection, with which the server forgets the slots. A file that it has not
+// answered for to the end begins again. It returns how many bytes will thus be sent twice.
 func (q *queue) rewind() (repeated int64) {
-	q.dropFirstIf(func(f *file) bool {
-		isFinished := f.pulled == f.size() && !f.isWriting
-		if !isFinished {
-			repeated, f.pulled = f.pulled, 0
+	q.drop(func() *file {
+		if q.current == nil {
+			return nil
 		}
-		return isFinished
+		if !q.isSentWhole() {
+			repeated = q.current.sent
+		}
+		return q.endPass()
 	})
 	return repeated
 }

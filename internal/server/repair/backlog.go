@@ -13,18 +13,11 @@ func (r *Repairer) outlastBacklog(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// giveWay has a visit wait while there is a backlog, or while relays replay what it would fetch (R47).
-// It does not count as being at work meanwhile.
+// giveWay has a visit wait while there is a backlog. It does not count as being at work meanwhile.
 func (v *visit) giveWay(ctx context.Context) error {
 	r := v.repairer
 	r.workload.stop()
 	defer r.workload.start()
-	for r.outlastBacklog(ctx) && r.awaitsRelays() && sleep(ctx, heartbeat) {
-	}
+	r.outlastBacklog(ctx)
 	return ctx.Err()
-}
-
-// awaitsRelays also gives the relays a moment after a start, to say that they have a backlog.
-func (r *Repairer) awaitsRelays() bool {
-	return r.isReplaying() || r.uptime() < relaysCallWithin && len(r.client.Cluster().Relays) > 0
 }

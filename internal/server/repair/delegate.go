@@ -175,9 +175,6 @@ func (f *epochFetch) fetchPiece(ctx context.Context, hole chain.Range, holders d
 		if err == nil {
 			piece, err = r.checkPiece(answer, sum, held)
 		}
-		if errors.Is(err, ErrKeyLost) {
-			return nil // which is no fault of the maker's
-		}
 		if err != nil {
 			r.log.Debug("a peer has not made a piece", "peer", maker, "stream", v.stream, "error", err)
 			f.failedMakers = f.failedMakers.With(maker)

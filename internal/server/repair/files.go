@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -99,18 +100,18 @@ func (p *peerFiles) restBeforeAsking(ctx context.Context, peer int) bool {
 	return true
 }
 
-// areFresh asks the wall clock too, since the monotonic one stands still while a machine is suspended.
-func (p *peerFiles) areFresh(freshFor time.Duration) bool {
+// fresh returns the peers whose files were known within some time.
+// It asks the wall clock too, since the monotonic one stands still while a machine is suspended.
+func (p *peerFiles) fresh(freshFor time.Duration) (peers disperse.Set) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	fresh := 0
-	for _, then := range p.knownAt {
+	for peer, then := range p.knownAt {
 		if max(now.Sub(then), now.Round(0).Sub(then.Round(0))) <= freshFor {
-			fresh++
+			peers = peers.With(peer)
 		}
 	}
-	return fresh >= catchup.Witnesses
+	return peers
 }
 
 // AwaitPeersFiles returns once the holder has the cluster files and sealed holds that six peers have had
@@ -155,18 +156,24 @@ func (r *Repairer) HasAllPeersFiles() bool {
 
 // RecentFiles returns the cluster files that the peers have shown, and whether six were heard within some time.
 func (r *Repairer) RecentFiles(within time.Duration) (files []*trust.Cluster, isInTouch bool) {
-	isInTouch = r.files.areFresh(within) // first, so that the files are no older than that
+	isInTouch = r.files.fresh(within).Len() >= catchup.Witnesses // first, so that the files are no older than that
 	return r.client.Known().All(), isInTouch
 }
 
-// AwaitRecentFile returns the newest cluster file, once that includes what six peers have had within some time.
-func (r *Repairer) AwaitRecentFile(ctx context.Context, within time.Duration) (*trust.Cluster, error) {
-	for !r.files.areFresh(within) {
+// AwaitFileAndOrders returns the newest cluster file, and how many receipts prove a replayed share under it (R47).
+// It waits until there is such a number. Only those peers count whose files were heard within some time,
+// and whose orders have been taken since they were last out of touch.
+func (r *Repairer) AwaitFileAndOrders(ctx context.Context, within time.Duration) (cluster *trust.Cluster, signers int, err error) {
+	for {
+		heard := r.files.fresh(within) & r.followed.peers()
+		signers, isPossible := quorum.SignersNeeded(heard.Len())
+		if isPossible {
+			return r.client.Cluster(), signers, nil
+		}
 		if !sleep(ctx, heartbeat) {
-			return nil, ctx.Err()
+			return nil, 0, ctx.Err()
 		}
 	}
-	return r.client.Cluster(), nil
 }
 
 // adoptFiles gives the holder the cluster files that the peers have shown.

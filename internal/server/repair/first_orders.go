@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
@@ -56,7 +57,32 @@ func (f *follower) takeFirstOrders(ctx context.Context) error {
 	}
 	r.adoptFiles()
 	r.firstOrders.note(disperse.Set(0).With(f.peer))
+	f.setHasOrders(true)
 	return nil
+}
+
+// followedOrders counts, for each peer, the followers that have taken its orders and have kept in touch since.
+// It counts because the follower of the last round may end after that of the next has begun.
+type followedOrders [disperse.Servers]atomic.Int32
+
+func (o *followedOrders) peers() (peers disperse.Set) {
+	for peer := range o {
+		if o[peer].Load() > 0 {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+func (f *follower) setHasOrders(has bool) {
+	count := &f.repairer.followed[f.peer]
+	switch {
+	case has && !f.hasOrders:
+		count.Add(1)
+	case !has && f.hasOrders:
+		count.Add(-1)
+	}
+	f.hasOrders = has
 }
 
 // AwaitOrders reports whether the server has taken the orders of six peers, and waits a while for that if it has not.

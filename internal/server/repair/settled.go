@@ -24,7 +24,7 @@ func (r *Repairer) IsSettled(stream chain.Stream) bool {
 func (r *Repairer) IsLeftToRepair(stream chain.Stream) bool {
 	view := r.published.Load().view
 	mayBeFarBehind := view.State == chain.Starting && catchup.IsFarBehind(0, uint64(r.holder.StreamCount()))
-	return mayBeFarBehind || r.hasBacklog() || r.isReplaying() || view.IsLeftToRepair(stream)
+	return mayBeFarBehind || r.hasBacklog() || view.IsLeftToRepair(stream)
 }
 
 // MayMake reports whether the server makes shares for its peers just now (R44).

@@ -187,9 +187,8 @@ func (v *visit) doPage(ctx context.Context, page chain.Range) (catchup.Page, err
 			result.Epochs.Last = min(result.Epochs.Last, f.epoch-1) // it follows one that has failed
 		}
 		// A failure shows that an epoch was never saved only if everybody who was asked has
-		// answered, if this server still has the key that it would need, and if it has had a
-		// place for all that passed the checks.
-		if f.unanswered != 0 || f.keyIsLost || f.wasCrowdedOut {
+		// answered, and if this server has had a place for all that passed the checks.
+		if f.unanswered != 0 || f.wasCrowdedOut {
 			result.IsConclusive = false
 		}
 		for peer, outline := range f.outlines {

@@ -22,7 +22,8 @@ type checker struct {
 	slots    []*slot
 
 	// These are of the portion in hand.
-	spent budget.Work
+	spent         budget.Work
+	lacksUnproven bool
 	*workspace
 }
 
@@ -75,12 +76,13 @@ const (
 type provenPortion struct {
 	runs          []Proven
 	shares, bytes int
+	lacksUnproven bool // it has other shares too, and the server could still want one of those
 }
 
 // check goes through a portion. Its result aliases that. It fails only for what no honest relay sends:
 // one whose signers have got new keys since has shares that are not proven, and those are left out.
 func (c *checker) check(ctx context.Context, portion []byte) (provenPortion, error) {
-	c.agreed, c.used = c.agreed[:0], c.used[:0]
+	c.agreed, c.used, c.lacksUnproven = c.agreed[:0], c.used[:0], false
 	for len(portion) > 0 {
 		frame, rest, err := wire.CutFrame(portion)
 		if err != nil {
@@ -150,12 +152,12 @@ func (c *checker) checkShares(ctx context.Context, frame wire.Frame) error {
 		return fmt.Errorf("a replayed share: %w", err)
 	}
 
-	cluster, err := c.replayer.config.Holder.AwaitCluster(ctx)
+	cluster, signers, err := c.replayer.config.Holder.AwaitCluster(ctx)
 	if err != nil {
 		return err
 	}
 	var signatures budget.Work
-	vouched := quorum.CheckVouchers(names, m.Vouchers, func(commit *chain.Commit, root chain.Hash) bool {
+	vouched := quorum.CheckVouchers(names, m.Vouchers, signers, func(commit *chain.Commit, root chain.Hash) bool {
 		counts, wasChecked := c.replayer.commits.counts(cluster, commit, root)
 		if wasChecked {
 			signatures += price.Signature
@@ -165,17 +167,27 @@ func (c *checker) checkShares(ctx context.Context, frame wire.Frame) error {
 	for i, s := range c.slotOf {
 		share := &c.offered[i].Share
 		if !vouched[i].WasAgreed() || !share.Within(s.claimed.FirstSeq) {
+			c.noteUnproven(s, share)
 			continue
 		}
 		if s.count == 0 {
 			c.used = append(c.used, s)
 		}
 		s.count++
-		s.signedAt = max(s.signedAt, vouched[i].Time)
+		s.signedAt = max(s.signedAt, vouched[i].Time())
 		c.agreed = append(c.agreed, agreedShare{*share, s})
 	}
 	c.pay(signatures)
 	return nil
+}
+
+// noteUnproven is for a share that is left out. The relay need not keep it if repair has brought it meanwhile.
+func (c *checker) noteUnproven(s *slot, share *chain.Share) {
+	if c.lacksUnproven {
+		return
+	}
+	c.pay(price.ComparedStretch)
+	c.lacksUnproven = c.replayer.config.Holder.Lacks(s.claimed, share)
 }
 
 // name reads the shares of a frame, and computes their names. Each name covers the share's bytes, through
@@ -247,6 +259,9 @@ func (c *checker) collect() (proven provenPortion) {
 			s.judgement = c.judge(s.claimed)
 		}
 		if s.judgement == hasFailed {
+			for i := range shares {
+				c.noteUnproven(s, &shares[i])
+			}
 			continue
 		}
 		slices.SortFunc(shares, func(a, b chain.Share) int { return cmp.Compare(a.Index, b.Index) })
@@ -256,6 +271,7 @@ func (c *checker) collect() (proven provenPortion) {
 			proven.bytes += wire.MaxShareOverhead + len(shares[i].Data)
 		}
 	}
+	proven.lacksUnproven = c.lacksUnproven
 	return proven
 }
 

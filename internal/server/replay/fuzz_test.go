@@ -24,13 +24,17 @@ type lenient struct {
 	cluster *trust.Cluster
 }
 
-func (l lenient) AwaitCluster(context.Context) (*trust.Cluster, error) { return l.cluster, nil }
-func (lenient) Pay(budget.Work)                                        {}
-func (lenient) Ample() bool                                            { return true }
-func (lenient) Hold(int) error                                         { return nil }
+func (l lenient) AwaitCluster(context.Context) (*trust.Cluster, int, error) {
+	return l.cluster, disperse.Needed, nil
+}
 
-func (lenient) Holds(*chain.Checkpoint) bool  { return false }
-func (lenient) Check(*chain.Checkpoint) error { return nil }
+func (lenient) Pay(budget.Work) {}
+func (lenient) Ample() bool     { return true }
+func (lenient) Hold(int) error  { return nil }
+
+func (lenient) Holds(*chain.Checkpoint) bool               { return false }
+func (lenient) Lacks(*chain.Checkpoint, *chain.Share) bool { return true }
+func (lenient) Check(*chain.Checkpoint) error              { return nil }
 
 func FuzzPortion(f *testing.F) {
 	w := fixture.New()

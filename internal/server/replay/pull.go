@@ -19,23 +19,9 @@ type puller struct {
 	relay    *relay
 	conn     *wire.Conn
 	checker  checker
-
-	wasDrained   bool // the last portion has left nothing
-	isUnfinished bool // it has left more, and the connection counts among the Replayer's unfinished
-}
-
-func (p *puller) setUnfinished(is bool) {
-	switch {
-	case is && !p.isUnfinished:
-		p.replayer.unfinished.Add(1)
-	case !is && p.isUnfinished:
-		p.replayer.unfinished.Add(-1)
-	}
-	p.isUnfinished = is
 }
 
 func (p *puller) run(ctx context.Context) error {
-	defer p.setUnfinished(false)
 	p.conn.Limit = wire.MaxPull
 	for {
 		var offered wire.Portion
@@ -48,46 +34,39 @@ func (p *puller) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := p.takeAndJudge(ctx, offered); err != nil {
+		isAllStored, err := p.takeAndJudge(ctx, offered.Bytes)
+		if err != nil {
+			return err
+		}
+		p.conn.SetDeadline(time.Now().Add(idlePatience))
+		if err := p.conn.Send(&wire.Stored{IsAll: isAllStored}); err != nil {
 			return err
 		}
 	}
 }
 
-// takeAndJudge takes a portion, and notes of what use the relay has been.
-func (p *puller) takeAndJudge(ctx context.Context, offered wire.Portion) error {
-	r, from := p.replayer, p.relay
-	// What a slow server misses from moment to moment holds up nothing.
-	isBehind := offered.Left > 0 || offered.Bytes >= usefulPortion || !p.wasDrained
-	p.wasDrained = offered.Left == 0
-	isBelieved := isBehind && from.letDowns < mostLetDowns
-	p.setUnfinished(isBelieved && offered.Left > 0)
-	if isBelieved {
-		r.precedence.claim(time.Now())
-		defer func() { r.precedence.release(time.Now(), r.unfinished.Load() > 0) }()
+// takeAndJudge takes a portion, and has the relay rest if that was of little use.
+func (p *puller) takeAndJudge(ctx context.Context, size int) (isAllStored bool, err error) {
+	// What cannot be checked yet stays with the relay, and takes no memory here.
+	if _, _, err := p.replayer.config.Holder.AwaitCluster(ctx); err != nil {
+		return false, err
 	}
-
 	p.checker.spent = 0
-	newBytes, err := p.take(ctx, offered.Bytes)
-	if newBytes >= usefulPortion {
-		from.letDowns = 0
-	} else if isBehind {
-		from.letDowns++
+	newBytes, isAllStored, err := p.take(ctx, size)
+	if newBytes*usefulOneIn < size {
+		cost := p.checker.spent + budget.Work(size)
+		p.relay.restUntil = time.Now().Add(time.Duration(restsForWork*cost/budget.Microsecond) * time.Microsecond)
 	}
-	if newBytes*usefulOneIn < offered.Bytes {
-		cost := p.checker.spent + budget.Work(offered.Bytes)
-		from.restUntil = time.Now().Add(time.Duration(restsForWork*cost/budget.Microsecond) * time.Microsecond)
-	}
-	return err
+	return isAllStored, err
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // take pulls a portion, and stores what it proves. It returns about how many of its bytes were of new shares.
-func (p *puller) take(ctx context.Context, size int) (newBytes int, err error) {
+func (p *puller) take(ctx context.Context, size int) (newBytes int, isAllStored bool, err error) {
 	r := p.replayer
 	if err := r.room.Acquire(ctx, int64(size)); err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	defer r.room.Release(int64(size))
 	space := workspaces.Get().(*workspace)
@@ -100,26 +79,39 @@ func (p *puller) take(ctx context.Context, size int) (newBytes int, err error) {
 	portion := space.portion[:size]
 
 	if err := p.pull(ctx, portion); err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	if err := r.checking.Acquire(ctx, 1); err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	proven, err := p.checker.check(ctx, portion)
 	r.checking.Release(1)
-	if err != nil || len(proven.runs) == 0 {
-		return 0, err
+	if err != nil {
+		return 0, false, err
 	}
-	added, err := r.config.Holder.Store(proven.runs)
-	return int(int64(proven.bytes) * int64(added) / int64(proven.shares)), err
+	if len(proven.runs) == 0 {
+		return 0, !proven.lacksUnproven, nil
+	}
+	added, isAllStored, err := r.config.Holder.Store(proven.runs)
+	newBytes = int(int64(proven.bytes) * int64(added) / int64(proven.shares))
+	return newBytes, isAllStored && !proven.lacksUnproven, err
+}
+
+// A pulledPiece has been asked for, and has to come by some time.
+type pulledPiece struct {
+	size  int
+	dueAt time.Time
 }
 
 // pull fills portion. It asks for each piece when the link has room for it, without waiting for the one before.
 func (p *puller) pull(ctx context.Context, portion []byte) error {
-	p.conn.SetDeadline(time.Time{})
+	pulled := make(chan pulledPiece, mostPiecesPulled)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return p.closeIfFailed(p.askForPieces(ctx, len(portion))) })
-	group.Go(func() error { return p.closeIfFailed(p.receivePieces(portion)) })
+	group.Go(func() error {
+		defer close(pulled)
+		return p.closeIfFailed(p.askForPieces(ctx, len(portion), pulled))
+	})
+	group.Go(func() error { return p.closeIfFailed(p.receivePieces(portion, pulled)) })
 	return group.Wait()
 }
 
@@ -130,36 +122,49 @@ func (p *puller) closeIfFailed(err error) error {
 	return err
 }
 
-func (p *puller) askForPieces(ctx context.Context, size int) error {
-	var blocked time.Duration // by a relay that does not read
+// timeFor returns how long so many bytes take at the least rate.
+func timeFor(bytes int) time.Duration { return time.Duration(bytes) * time.Second / leastRate }
+
+// askForPieces cannot know how wide the relay's own link is. So each piece is due only after those before it.
+func (p *puller) askForPieces(ctx context.Context, size int, pulled chan<- pulledPiece) error {
+	var dueAt time.Time
 	for size > 0 {
 		piece, err := p.replayer.config.Link.AwaitPiece(ctx, min(size, wire.MaxPull))
 		if err != nil {
 			return err
 		}
-		began := time.Now()
-		p.conn.SetWriteDeadline(began.Add(sendPatience - blocked))
+		if soonest := time.Now().Add(sendPatience); dueAt.Before(soonest) {
+			dueAt = soonest
+		}
+		dueAt = dueAt.Add(timeFor(piece))
+		p.conn.SetWriteDeadline(dueAt)
 		if err := p.conn.Send(&wire.Pull{Bytes: piece}); err != nil {
 			return err
 		}
-		blocked += time.Since(began)
+		select {
+		case pulled <- pulledPiece{size: piece, dueAt: dueAt}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 		size -= piece
 	}
-	return p.conn.SetReadDeadline(time.Now().Add(sendPatience))
+	return nil
 }
 
-func (p *puller) receivePieces(portion []byte) error {
-	for len(portion) > 0 {
-		var pulled wire.Pulled
-		if err := p.conn.Expect(&pulled); err != nil {
+// receivePieces gives up only on a relay whose bytes have stopped, or fall behind the least rate.
+func (p *puller) receivePieces(portion []byte, pulled <-chan pulledPiece) error {
+	for piece := range pulled {
+		patience := min(time.Until(piece.dueAt), sendPatience+timeFor(piece.size))
+		p.conn.SetReadDeadline(time.Now().Add(patience))
+		var answer wire.Pulled
+		if err := p.conn.Expect(&answer); err != nil {
 			return err
 		}
-		size := len(pulled.Piece)
-		if size > len(portion) || size < min(wire.MinPull, len(portion)) {
+		if len(answer.Piece) != piece.size {
 			return errors.New("a piece of its backlog is not what was pulled")
 		}
-		p.replayer.config.Link.NotePiece(size)
-		portion = portion[copy(portion, pulled.Piece):]
+		p.replayer.config.Link.NotePiece(piece.size)
+		portion = portion[copy(portion, answer.Piece):]
 	}
 	return nil
 }

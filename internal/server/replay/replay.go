@@ -6,19 +6,21 @@
 // an honest one has stored it (see quorum.CheckVouchers). Nothing that a relay says is believed.
 //
 // What is replayed gets no vote, no echo and no receipt, and has no bearing on readiness, which stays a
-// comparison of streams (R24). So a relay that is dead or lies costs only time, and precedence.go bounds that.
+// comparison of streams (R24). Repair and resending never wait for a replay, so a relay
+// that is dead, slow or lying costs no more than having none.
 //
-//	pull.go         a relay's connection, and the pace of its bytes
-//	check.go        which shares of a portion are proven
-//	commits.go      the signatures that have passed
-//	precedence.go   when repair waits for a replay
+// After the loss of a site, a replayed share may be one of the last four. So the relay is told that a portion is
+// stored only once every share of it is synced here, or has been cut or purged. Otherwise it offers that again.
+//
+//	pull.go      a relay's connection, and the pace of its bytes
+//	check.go     which shares of a portion are proven
+//	commits.go   the signatures that have passed
 package replay
 
 import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,15 +33,18 @@ import (
 
 // A Holder is the server that is catching up.
 type Holder interface {
-	// AwaitCluster returns the cluster file, once the server has those that six peers have just had. A server
-	// that has been away could otherwise count the receipts of keys that were retired meanwhile.
-	AwaitCluster(context.Context) (*trust.Cluster, error)
+	// AwaitCluster returns the cluster file and quorum.SignersNeeded, once the server has enough peers' files and orders.
+	// One that has been away could otherwise count keys that were retired meanwhile, or take back what was cut.
+	AwaitCluster(context.Context) (cluster *trust.Cluster, signers int, err error)
 	// Holds reports whether the server is known to have a checkpoint with the same hash.
 	Holds(*chain.Checkpoint) bool
 	// Check is R8 for a checkpoint.
 	Check(*chain.Checkpoint) error
-	// Store adds proven shares to the store as repair does, and returns how many were new.
-	Store([]Proven) (added int, err error)
+	// Lacks reports whether the server could still want a share: it is not on its disk, and is neither cut nor purged.
+	Lacks(*chain.Checkpoint, *chain.Share) bool
+	// Store adds proven shares to the store as repair does, and returns once they are synced.
+	// It says how many were new, and whether it has passed over none that it could still want.
+	Store([]Proven) (added int, isAll bool, err error)
 	// Pay returns when live writes can spare the time for some work (R17).
 	Pay(budget.Work)
 }
@@ -58,15 +63,16 @@ type Proven struct {
 	// IsUnchecked says that the server has had its own copy of that. This one must not be stored, since a hash leaves out the signatures.
 	IsUnchecked bool
 	Shares      []chain.Share
-	SignedAt    int64 // the latest time of their receipts
+	SignedAt    int64 // the latest of their times: see quorum.Vouched
 }
 
 // Date returns when the shares count as received (R33), given the time that a live offer would get.
 //
-// A late date would make a host that has died since seem alive. An early one takes an honest signer whose clock
-// is behind, and could hasten a cut. No honest relay keeps a share for longer than the bound on that.
+// A late date would make a host that has died since seem alive. An early one takes an honest signer whose clock is
+// behind, and could hasten a cut. So one that is long ago is believed only as far as the host's own time bears it out.
 func (p *Proven) Date(now int64) int64 {
-	return min(max(p.SignedAt, now-wire.LongestBacklog.Microseconds()), now)
+	earliest := min(p.Checkpoint.Time, now-believedAge.Microseconds())
+	return min(max(p.SignedAt, earliest), now)
 }
 
 // Config describes a Replayer.
@@ -81,12 +87,10 @@ type Config struct {
 
 // A Replayer serves the relays that have a backlog for one server. It is safe for concurrent use.
 type Replayer struct {
-	config     Config
-	room       *semaphore.Weighted // bytes of portions
-	checking   *semaphore.Weighted // see checkedAtOnce
-	commits    commits
-	precedence precedence
-	unfinished atomic.Int64 // connections whose last portion has left more
+	config   Config
+	room     *semaphore.Weighted // bytes of portions
+	checking *semaphore.Weighted // see checkedAtOnce
+	commits  commits
 
 	mu     sync.Mutex
 	relays map[trust.Key]*relay
@@ -97,9 +101,7 @@ type relay struct {
 	turn   chan struct{}      // has an element while one of its connections is served
 	hangUp context.CancelFunc // of the newest; guarded by the Replayer's lock
 
-	// These belong to whoever has the turn.
-	letDowns  int // see precedence
-	restUntil time.Time
+	restUntil time.Time // belongs to whoever has the turn
 }
 
 // New returns a Replayer.
@@ -110,9 +112,6 @@ func New(c Config) *Replayer {
 	}
 	return &Replayer{config: c, room: semaphore.NewWeighted(room), checking: semaphore.NewWeighted(checkedAtOnce), relays: map[trust.Key]*relay{}}
 }
-
-// HasPrecedence reports whether repair and resending should wait, since relays are bringing what they would.
-func (r *Replayer) HasPrecedence() bool { return r.precedence.holds(time.Now()) }
 
 // Serve takes a relay's backlog until the connection ends.
 func (r *Replayer) Serve(ctx context.Context, key trust.Key, conn *wire.Conn, meter wire.Meter) error {

@@ -12,9 +12,13 @@ import (
 const (
 	// allPortions lets each of a fleet's forty relays have one under way. With its decoded headers, a portion takes twice its size.
 	allPortions = 40 * wire.MaxPortion
-	// A relay has sendPatience for the rest of a portion once all of it is pulled, and idlePatience for offering the next.
-	sendPatience = 5 * time.Second
+	// A relay has sendPatience to begin with what is pulled, and must then keep up leastRate, in bytes a second.
+	// It has idlePatience for offering the next portion.
+	sendPatience = 30 * time.Second
+	leastRate    = 4 << 10
 	idlePatience = time.Minute
+	// mostPiecesPulled may be on their way at a time. Each has about 2 ms of the link's grant.
+	mostPiecesPulled = 256
 
 	// Only checkedAtOnce portions are checked at a time. Otherwise all relays would keep in step, and
 	// the link and the processors would each stand idle while the other worked.
@@ -37,12 +41,5 @@ const (
 	restsForWork = 9
 )
 
-// Precedence over repair.
-const (
-	// A relay loses it after so many portions in a row that have brought less than usefulPortion.
-	mostLetDowns  = 3
-	usefulPortion = wire.MaxPortion / usefulOneIn
-	// It lasts for a moment after a portion, which covers the way to the next.
-	precedenceLingers = 500 * time.Millisecond
-	longestPrecedence = 10 * time.Minute
-)
+// believedAge is how old a share's receipts can make it by themselves.
+const believedAge = time.Hour
