@@ -354,6 +354,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [killed-host-shortens-a-search.md](killed-host-shortens-a-search.md) | One killed host hid the blind spots of all others from a search |
 | [killed-search-leaves-hits.md](killed-search-leaves-hits.md) | A killed search left its hits in clear |
 | [known-lack-is-called-unconfirmed.md](known-lack-is-called-unconfirmed.md) | Four servers that know what they lack are only called unconfirmed |
+| [known-loss-is-only-unreadable.md](known-loss-is-only-unreadable.md) | Lines that the emitter knew to be lost were sealed only as `unreadable` |
 | [lab-judged-an-old-comparison.md](lab-judged-an-old-comparison.md) | The lab took "ready" for newer than the server had said |
 | [lane-spins-without-linger.md](lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
 | [large-batch-on-a-narrow-link.md](large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
@@ -747,6 +748,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [slow-link-large-entry.md](slow-link-large-entry.md) | A host on a slow link might never save a large entry |
 | [slow-start-looks-like-a-jump.md](slow-start-looks-like-a-jump.md) | A slow start looked like a jump of the host's clock |
 | [slow-to-go-direct.md](slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
+| [small-relp-window-is-held-back-in-silence.md](small-relp-window-is-held-back-in-silence.md) | A RELP client with a window under 128 was held back with no finding |
 | [spans-beyond-the-bound.md](spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
 | [split-by-a-contested-cut.md](split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
 | [spool-cannot-free-itself.md](spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,6 +26,8 @@ var errWrittenUnread = errors.New("a writer still adds to a file that was remove
 type closedFile struct {
 	watch  int
 	events uint32 // under watcher.mu
+	writes int    // that were reported; under watcher.mu
+	noted  int    // of those
 }
 
 // watcher is shared, since a user may have only 128 instances of inotify.
@@ -80,9 +83,20 @@ func (c *closedFile) hasHad(event uint32) bool {
 		watch, mask := binary.NativeEndian.Uint32(next[0:]), binary.NativeEndian.Uint32(next[4:])
 		if file := watcher.files[int(watch)]; file != nil {
 			file.events |= mask
+			if mask&unix.IN_MODIFY != 0 {
+				file.writes++
+			}
 		}
 	}
 	return c.events&event != 0
+}
+
+// takeWrites reports whether there were any since the last call.
+func (c *closedFile) takeWrites() (areNew bool) {
+	watcher.mu.Lock()
+	defer watcher.mu.Unlock()
+	areNew, c.noted = c.writes > c.noted, c.writes
+	return areNew
 }
 
 func (c *closedFile) forget() {
@@ -94,19 +108,24 @@ func (c *closedFile) forget() {
 	}
 }
 
-// watchClosedFiles returns errWrittenUnread for as long as that is so.
+// watchClosedFiles returns errWrittenUnread for as long as that is so. Each second with a write gets a note.
 func (f *follower) watchClosedFiles() (trouble error) {
+	mayNote, hasNewWrites := time.Since(f.writtenUnreadAt) >= lookEvery, false
 	f.closed = slices.DeleteFunc(f.closed, func(c *closedFile) bool {
 		isOver := c.isGone() || c.watch < 0
 		if c.wasWrittenTo() {
 			trouble = errWrittenUnread
+		}
+		if (mayNote || isOver) && c.takeWrites() {
+			hasNewWrites = true
 		}
 		if isOver {
 			c.forget()
 		}
 		return isOver
 	})
-	if trouble != nil && f.complaint != trouble.Error() {
+	if hasNewWrites {
+		f.writtenUnreadAt = time.Now()
 		f.note(emitter.SourceLost, chain.WrittenUnread, whyWrittenUnread)
 	}
 	return trouble

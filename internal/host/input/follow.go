@@ -112,10 +112,12 @@ type follower struct {
 
 	writeWatch writeWatch
 
-	leftReadAt    time.Time
-	recheckedAt   time.Time
-	troubledSince time.Time
-	complaint     string
+	writtenUnreadAt time.Time // see watchClosedFiles
+	leftReadAt      time.Time
+	recheckedAt     time.Time
+	troubledSince   time.Time
+	isNoFile        bool // the name led to a device, a pipe or a folder at the last look
+	complaint       string
 }
 
 // A logFile is one that a follower has open.
@@ -309,6 +311,12 @@ func (f *follower) linesRead() (lines int64) {
 
 // reportTrouble takes what keeps the follower from reading at present, or nil.
 func (f *follower) reportTrouble(trouble error, running bool) {
+	// What is logged to a device is lost. A window that ends in that time is open, and any other has this note.
+	wasNoFile := f.isNoFile
+	f.isNoFile = errors.Is(trouble, errNotRegular)
+	if wasNoFile && !f.isNoFile {
+		f.note(emitter.SourceLost, chain.NoCause, "the log's name has led to no regular file until now, so what was logged there is lost")
+	}
 	if trouble == nil || trouble == errStopped {
 		f.troubledSince, f.complaint = time.Time{}, ""
 		f.isStalled.Store(false)

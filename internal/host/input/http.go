@@ -150,7 +150,7 @@ func (h *web) drainQueue(unread *atomic.Int32, out *sink) {
 		}
 	}
 	if !wasEmpty && h.hasQueue() {
-		out.input.Report(emitter.SourceUnreadable, 0) // what they have sent is lost
+		out.noteUnreadClients()
 	}
 }
 

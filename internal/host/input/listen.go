@@ -108,6 +108,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if socket, isSocket := c.(syscall.Conn); isSocket && descriptors.CheckConnection(socket) != nil {
 		c.Close()
 		l.out.warn("a client is turned away", "error", descriptors.ErrTooMany)
+		l.out.noteGap(0)                                      // it may have written and left
 		err = &net.OpError{Op: "accept", Err: syscall.EMFILE} // after which net/http tries again
 	}
 	if err != nil {
@@ -118,7 +119,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 	if !l.awaitSlot() {
 		c.Close()
-		l.out.input.Report(emitter.SourceUnreadable, 0) // what it has sent is lost
+		l.out.noteUnreadClients()
 		return nil, net.ErrClosed
 	}
 	return &limitedConn{Conn: c, sender: senderOf(c), release: sync.OnceFunc(func() { <-l.slots })}, nil
@@ -214,7 +215,7 @@ func (s streams) run(stop context.Context, out *sink) error {
 	defer context.AfterFunc(stop, func() {
 		time.Sleep(grace / 5)
 		if s.hasQueue() {
-			out.input.Report(emitter.SourceUnreadable, 0) // what they have sent is lost
+			out.noteUnreadClients()
 		}
 		endWatch() // closing takes the name away
 		listener.Close()
@@ -237,6 +238,12 @@ func (s streams) run(stop context.Context, out *sink) error {
 			s.serve(stop, c, out.from("", c.(*limitedConn).sender), out)
 		})
 	}
+}
+
+// noteUnreadClients is for a stop that hangs up on clients which have waited for their turn. What they have sent is lost.
+func (s *sink) noteUnreadClients() {
+	s.input.Report(emitter.SourceUnreadable, 0)
+	s.noteGap(0)
 }
 
 // noteGap seals, at this place in the stream, that a listener may have dropped so many entries. Zero is for an unknown number.

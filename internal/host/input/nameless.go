@@ -239,15 +239,15 @@ func (w *writeWatch) look(all *writtenFiles, paths []string, isOfLog func(file, 
 	}
 }
 
-// noteLoss calls a loss that goes on unreadable, which makes one finding for all its time.
+// noteLoss seals each loss at its own time, so that every window with such a write has it. One that goes on also makes the input unreadable.
 func (w *writeWatch) noteLoss(path string, out *sink) {
 	goesOn := time.Since(w.lostAt) < heldBackAfter
 	w.lostAt = time.Now()
 	if goesOn {
 		out.input.Report(emitter.SourceUnreadable, 0)
-		return
+	} else {
+		out.warn(whyWrittenUnread, "removed", path)
 	}
-	out.warn(whyWrittenUnread, "removed", path)
 	out.reportSeen(emitter.SourceLost, chain.WrittenUnread)
 }
 

@@ -243,19 +243,31 @@ func answerRELP(session context.Context, c net.Conn, out *sink, owed <-chan relp
 	return nil
 }
 
-// awaitSaved waits until the oldest entry that is owed an answer is saved. A client
-// whose window has filled meanwhile keeps its later messages to itself, and the
-// emitter never sees them wait (R25).
+// awaitSaved waits until the oldest entry that is owed an answer is saved. A client whose window
+// has filled meanwhile keeps its later messages to itself, and the emitter never sees them wait (R25).
+// No client says how large its window is, so it may be full whenever the client has stopped sending.
 func awaitSaved(session context.Context, out *sink, entry emitter.Mark, owed <-chan relpAnswer) error {
-	for len(owed)+1 < smallRELPWindow {
+	if out.isSettled(entry) {
+		return out.awaitEntry(session, entry)
+	}
+	var stalled int32 // one while this client counts as unanswered
+	setStalled := func(now int32) {
+		out.signs.unanswered.Add(now - stalled)
+		stalled = now
+	}
+	defer setStalled(0)
+	for {
+		before := len(owed)
 		soon, cancel := context.WithTimeout(session, lookEvery)
 		err := out.awaitEntry(soon, entry)
 		cancel()
 		if err != context.DeadlineExceeded {
 			return err
 		}
+		if len(owed) == before {
+			setStalled(1)
+		} else {
+			setStalled(0)
+		}
 	}
-	out.signs.unanswered.Add(1)
-	defer out.signs.unanswered.Add(-1)
-	return out.awaitEntry(session, entry)
 }

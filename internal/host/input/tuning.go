@@ -15,9 +15,6 @@ const (
 	// flowingBytes is what an input has to hand over between two looks for its
 	// waiting to be the ordinary backpressure of a fast pipe.
 	flowingBytes = 256 << 10
-	// smallRELPWindow is rsyslog's default. A client that is owed so many answers
-	// may have stopped sending.
-	smallRELPWindow = 128
 )
 
 // How inputs stop.

@@ -1,0 +1,80 @@
+//go:build integration
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// R25. A search takes unreadable for a delay, so that must never be the only word of a loss.
+func TestALossThatGoesOnIsSealedAsALossEachTime(t *testing.T) {
+	t.Parallel()
+	expectLossAfter := func(r *emitRig, entries uint64) {
+		_, report := r.rebuilt(0)
+		isLoss := func(f rebuild.Finding) bool { return f.Trouble != rebuild.SourceUnreadable && f.First > entries }
+		if findings := r.sourceFindings(report); !slices.ContainsFunc(findings, isLoss) {
+			r.Errorf("no loss follows entry %d: %+v", entries, findings)
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"removed-log": func(r *emitRig) {
+			writer := r.keepOpen("app.log")
+			fmt.Fprintln(writer, "a")
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(1)
+			r.stop()
+			must(r, os.Remove(r.path("app.log")))
+			r.appendTo("app.log", "b\n")
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(1)
+			fmt.Fprintln(writer, "unread")
+			time.Sleep(2500 * time.Millisecond) // so that write has had its look
+			r.appendTo("app.log", "c\n")
+			r.untilSaved(2)
+			fmt.Fprintln(writer, "unread again")
+			r.stop()
+			expectLossAfter(r, 3)
+		},
+		"device": func(r *emitRig) {
+			must(r, os.Symlink("/dev/null", r.path("app.log")))
+			r.start("--follow", r.path("app.log"))
+			r.logged(`(not a regular file)`)
+			must(r, os.Remove(r.path("app.log")))
+			r.appendTo("app.log", "a\n")
+			r.untilSaved(1)
+			r.stop()
+			expectLossAfter(r, 0)
+		},
+		"waiting-sender": func(r *emitRig) {
+			r.start("--syslog", "tcp://:0")
+			address := r.address("syslog tcp")
+			for range 256 {
+				r.send("tcp", address, "")
+			}
+			r.send("tcp", address, "the intruder logs in\n")
+			r.logged(`(connections are all in use)`)
+			r.stop()
+			expectLossAfter(r, 0)
+		},
+	})
+}
+
+// R25. The client's window is one message, and the servers are down.
+func TestARELPClientThatWaitsForItsAnswerIsHeldBack(t *testing.T) {
+	t.Parallel()
+	r := newEmitRig(t, labtest.Create(t, "web"), "web")
+	r.start("--relp", ":0")
+	r.send("tcp", r.address("relp tcp"), relpSession("first"))
+	r.logged(`(the input is not being read promptly)`)
+	must(t, r.c.Up(t.Context()))
+	r.untilSaved(1)
+	r.stop()
+	r.expectUnread(true)
+}
