@@ -20,6 +20,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
+| [index-tells-of-hosts-outside-a-grant.md](index-tells-of-hosts-outside-a-grant.md) | A grant that covers an indexer can test words on all hosts of its index |
 | [input-tests-under-overload.md](input-tests-under-overload.md) | Tests of the inputs fail on an overloaded machine |
 | [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [liars-get-the-time-of-a-large-share.md](liars-get-the-time-of-a-large-share.md) | Liars get the time that a large share needs on a narrow link |
