@@ -14,9 +14,10 @@ import (
 // Senders and files keep that, and it is sealed, with a later time, once the host is back.
 
 const (
-	sayLateMatch = "a sender has brought a matching entry after this time, which may have been logged while the host was not recording: give a later --until, or none"
-	sayLateLoss  = "entries after this time could not be read, and some may have been logged while the host was not recording: search without --until"
-	sayUndrained = "senders were still bringing entries where the reading ended, and some may have been logged while the host was not recording: give a later --until, or none"
+	sayLateMatch     = "a sender has brought a matching entry after this time, which may have been logged while the host was not recording: give a later --until, or none"
+	sayLateLoss      = "entries after this time could not be read, and some may have been logged while the host was not recording: search without --until"
+	sayStillDraining = "senders are still bringing entries, and some may have been logged while the host was not recording: search again once they have paused"
+	sayUndrained     = "senders were still bringing entries where the reading ended, and some may have been logged while the host was not recording: give a later --until, or none"
 )
 
 func mayLeaveBacklog(f rebuild.Finding) bool {
@@ -117,18 +118,15 @@ func (h *hostResult) noteSending(next span) {
 	h.sending.Until = later(h.sending.Until, next.Until)
 }
 
-// doubtBacklogs takes the time up to which the host was read. If its senders have been busy
+// mayBeUndrained takes the time up to which the host was read. If its senders have been busy
 // from a backlog until then, nothing shows that they had got to its end.
-func (h *hostResult) doubtBacklogs(readUntil time.Time) {
+func (h *hostResult) mayBeUndrained(readUntil time.Time) bool {
 	if len(h.Backlogs) == 0 {
-		return
+		return false
 	}
 	hasPaused := h.sending.Since.After(h.Backlogs[len(h.Backlogs)-1].Until)
 	hasEnded := readUntil.Sub(h.sending.Until) > longestSilence
-	if hasPaused || hasEnded {
-		return
-	}
-	h.doubtAfter(readUntil, sayUndrained)
+	return !hasPaused && !hasEnded
 }
 
 var errLateMatch = errors.New("a later entry matches")

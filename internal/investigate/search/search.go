@@ -313,12 +313,15 @@ func (r *run) readBacklog(ctx context.Context, o *order, request rebuild.Request
 		return nil
 	}
 	if !readUntil.Before(window.Rebuilt) { // the extra time has not ended yet, so the reading has ended at the present
-		if len(last.Lives) > 0 && !last.CurrentLife().Stopped {
-			result.doubtBacklogs(window.Rebuilt)
+		isRunning := len(last.Lives) > 0 && !last.CurrentLife().Stopped
+		if isRunning && result.mayBeUndrained(window.Rebuilt) {
+			result.doubtAfter(o.Until, sayStillDraining)
 		}
 		return nil
 	}
-	result.doubtBacklogs(readUntil)
+	if result.mayBeUndrained(readUntil) {
+		result.doubtAfter(readUntil, sayUndrained)
+	}
 	if mayHaveSenders(window) && len(result.Backlogs) > 0 && result.Verdict == rebuild.Intact {
 		return scanner.lookForLateMatch(ctx, r.investigator, readUntil)
 	}
