@@ -54,7 +54,7 @@ func (w *world) expectWeak(h *emitter.Host, marks ...emitter.Mark) {
 // saveAfterHole demands that Wait does not succeed past an entry that can never be saved.
 func (w *world) saveAfterHole(h *emitter.Host, entry []byte, want uint64) {
 	w.t.Helper()
-	if seq, err := h.Wait(w.ctx, must(h.Append(entry))(w.t)); seq != want || !errors.Is(err, emitter.ErrNotAllSaved) {
+	if seq, err := h.Wait(w.ctx, must(h.AppendWait(w.ctx, entry))(w.t)); seq != want || !errors.Is(err, emitter.ErrNotAllSaved) {
 		w.t.Fatalf("waiting for entry %d, after one that cannot be saved: %d, %v", want, seq, err)
 	}
 }
