@@ -777,6 +777,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [stop-order-is-not-a-revocation-everywhere.md](stop-order-is-not-a-revocation-everywhere.md) | An exhibit and the watcher do not treat `stop` as a revocation |
 | [stop-put-off.md](stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
 | [stop-resets-queued-requests.md](stop-resets-queued-requests.md) | A stop reset the HTTP requests that the kernel had queued |
+| [stopped-feed-repeated-lines.md](stopped-feed-repeated-lines.md) | `tail --post` repeated lines after a clean end |
 | [stopped-host-drops-its-open-batch.md](stopped-host-drops-its-open-batch.md) | A host that was stopped dropped its open batch |
 | [stopped-host-gets-new-keys.md](stopped-host-gets-new-keys.md) | After `stop` and the weekly expiry, routine enrollment took a thief's new keys |
 | [stopped-host-searched-alone.md](stopped-host-searched-alone.md) | A search of a stopped host exited with 0, unless another host was running |

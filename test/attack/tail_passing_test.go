@@ -1,13 +1,19 @@
 package attack
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/investigate/tail"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -175,6 +181,54 @@ func TestARunningTailNamesALifeThatHasComeAndGoneUnseen(t *testing.T) {
 		f.v.hears(everyone, nil)
 		f.hasAfter(t, time.Minute, "expired 1-60")
 	})
+}
+
+// The receiver takes one line at a time, and fails after every second. The tail is then stopped, mostly within a batch.
+func TestAFeedThatIsStoppedWithinADeliveryRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
+	h := s.host("web")
+	f := s.newFeed(t, h.name())
+	f.config.Since = time.Now().Add(-time.Hour)
+	for _, end := range []chain.End{chain.Stop, chain.More, chain.Stop} {
+		h.epoch(t, 1, end)
+	}
+	h.save(t)
+
+	var room atomic.Int32
+	isFull := make(chan struct{}, 1)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		switch {
+		case bytes.Count(body, []byte("\n")) > 1:
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		case room.Add(-1) < 0:
+			w.WriteHeader(http.StatusServiceUnavailable)
+			select {
+			case isFull <- struct{}{}:
+			default:
+			}
+		default:
+			f.Deliver(request.Context(), body)
+		}
+	}))
+	defer receiver.Close()
+	poster, err := tail.NewPoster(receiver.URL, nil, f.config.Log)
+	check(t, err)
+	f.config.To = poster
+	for range 8 {
+		room.Store(2)
+		f.start(t)
+		<-isFull
+		f.end(t)
+		select {
+		case <-isFull:
+		default:
+		}
+	}
+	room.Store(100)
+	f.once(t)
+	f.hasAfter(t, 0, "1-5; stopped 6-; 6-10; open-end 11-; 11-15")
 }
 
 // R40. The next grant begins long after the mark's epoch. What that had beyond the mark is unavailable, and nothing else.

@@ -68,6 +68,7 @@ type cursorLife struct {
 	Life       uint32 `json:"life"`
 	IsInCensus bool   `json:"in_census,omitzero"`
 	verdict.Mark
+	Early takenEarly `json:"taken_early,omitzero"`
 }
 
 // openCursor saves a new cursor at once, so that "now" stays the same after a kill.
@@ -226,6 +227,9 @@ func (c *cursor) advance(delivered *chunk) {
 	for _, reached := range delivered.marks {
 		l := c.known[reached.stream]
 		l.Host, l.Life, l.Mark = reached.stream.Host, reached.stream.Life, reached.mark
+		if l.Early.isBehind(l.Next) {
+			l.Early = takenEarly{}
+		}
 		c.known[reached.stream] = l
 		c.hasChanged = true
 	}
@@ -236,6 +240,25 @@ func (c *cursor) advance(delivered *chunk) {
 		c.head.ListedAt = delivered.listedAt.UTC()
 		c.hasChanged = true
 	}
+}
+
+// takeEarly takes the first lines of a chunk, which have been delivered without the rest.
+func (c *cursor) takeEarly(delivered []line) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, one := range delivered {
+		l := c.known[one.stream]
+		l.Host, l.Life = one.stream.Host, one.stream.Life
+		l.Early.add(one)
+		c.known[one.stream] = l
+		c.hasChanged = true
+	}
+}
+
+func (c *cursor) earlyOf(stream chain.Stream) takenEarly {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.known[stream].Early
 }
 
 func (c *cursor) listedAt() time.Time {

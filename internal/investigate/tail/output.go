@@ -3,7 +3,9 @@ package tail
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +25,7 @@ type Receiver interface {
 // A chunk is some lines, and the marks that hold once those and all earlier ones are delivered.
 type chunk struct {
 	lines        []byte
+	index        []line // of lines
 	marks        []reached
 	completeUpTo time.Time // see Status; it may be zero
 	listedAt     time.Time // see cursorHead; it may be zero
@@ -109,6 +112,9 @@ func (o *output) deliver(ctx context.Context, first *chunk, lines []byte) ([]byt
 	}
 	if len(lines) > 0 {
 		if err := o.to.Deliver(ctx, lines); err != nil {
+			if partial, isOne := errors.AsType[*partialError](err); isOne {
+				o.advancePartly(joined, partial.bytes)
+			}
 			return nil, fmt.Errorf("delivering the lines: %w", err)
 		}
 	}
@@ -116,6 +122,18 @@ func (o *output) deliver(ctx context.Context, first *chunk, lines []byte) ([]byt
 		o.cursor.advance(c)
 	}
 	return lines, nil
+}
+
+// advancePartly takes chunks of which only the first bytes were delivered.
+func (o *output) advancePartly(chunks []*chunk, bytes int) {
+	for _, c := range chunks {
+		if len(c.lines) > bytes {
+			o.cursor.takeEarly(slices.DeleteFunc(c.index, func(l line) bool { return l.end > bytes }))
+			return
+		}
+		o.cursor.advance(c)
+		bytes -= len(c.lines)
+	}
 }
 
 func (o *output) nextIfWaiting(bytesSoFar int) *chunk {
@@ -139,6 +157,7 @@ type writer struct {
 	encoder Encoder
 
 	stream  chain.Stream
+	early   *takenEarly // of that life
 	open    chunk
 	entries uint64
 }
@@ -148,18 +167,31 @@ func (t *Tail) newWriter(ctx context.Context) *writer {
 }
 
 func (w *writer) listenTo(l *life) {
-	w.stream = l.stream
+	w.stream, w.early = l.stream, &l.early
 	l.follower.To = w
 }
 
 func (w *writer) Entry(e *rebuild.Entry) {
 	w.entries++
-	w.open.lines = w.encoder.AppendEntry(w.lines(), e)
+	if e.Seq > w.early.Through {
+		w.add(w.encoder.AppendEntry(w.lines(), e), line{seq: e.Seq})
+	}
 }
 
 func (w *writer) Finding(f rebuild.Finding) {
 	w.tail.counts.addFinding(f.Kind)
-	w.open.lines = w.encoder.AppendFinding(w.lines(), w.stream.Host, f)
+	if !w.early.hasFinding(&f) {
+		w.add(w.encoder.AppendFinding(w.lines(), w.stream.Host, f), line{finding: &f})
+	}
+}
+
+// add takes what the encoder has made of the chunk's lines.
+func (w *writer) add(lines []byte, l line) {
+	if len(lines) > len(w.open.lines) {
+		l.stream, l.end = w.stream, len(lines)
+		w.open.index = append(w.open.index, l)
+	}
+	w.open.lines = lines
 }
 
 func (w *writer) lines() []byte {
@@ -170,6 +202,9 @@ func (w *writer) lines() []byte {
 }
 
 func (w *writer) Reached(mark verdict.Mark) error {
+	if w.early.isBehind(mark.Next) {
+		*w.early = takenEarly{}
+	}
 	marks := w.open.marks
 	if len(marks) > 0 && marks[len(marks)-1].stream == w.stream {
 		marks = marks[:len(marks)-1]

@@ -69,7 +69,7 @@ func (p *Poster) Deliver(ctx context.Context, lines []byte) error {
 	})
 	defer stopWatching()
 
-	pause := firstPostPause
+	pause, size := firstPostPause, len(lines)
 	for len(lines) > 0 {
 		body := firstLines(lines, p.bodyBytes)
 		isOneLine := len(firstLines(body, 0)) == len(body)
@@ -94,7 +94,7 @@ func (p *Poster) Deliver(ctx context.Context, lines []byte) error {
 		}
 		p.log.Warn("the receiver has not taken the lines, and will get them again", "error", err, "in", wait)
 		if err := sleep(ctx, wait); err != nil {
-			return err
+			return &partialError{error: err, bytes: size - len(lines)}
 		}
 		pause = min(2*pause, longestPostPause)
 	}

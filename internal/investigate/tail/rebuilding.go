@@ -17,6 +17,7 @@ type life struct {
 	stream   chain.Stream
 	since    time.Time // see cursor.startOf
 	follower *verdict.Follower
+	early    takenEarly      // by an earlier run
 	beyond   rebuild.Verdict // of what the last rebuild has found beyond the mark
 
 	unlocked  *proof.Unlocked // the last checkpoint that was extended, or nil
@@ -25,7 +26,7 @@ type life struct {
 
 func (t *Tail) newLife(stream chain.Stream) *life {
 	mark, since := t.cursor.startOf(stream)
-	return &life{stream: stream, since: since, follower: verdict.NewFollower(mark), shareSize: usualShare}
+	return &life{stream: stream, since: since, follower: verdict.NewFollower(mark), early: t.cursor.earlyOf(stream), shareSize: usualShare}
 }
 
 func (l *life) position() chain.Position {
