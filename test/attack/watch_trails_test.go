@@ -148,8 +148,11 @@ func TestAWatcherComesBackForALateBacklog(t *testing.T) {
 		w.look(t)
 		w.restart(t)
 		h.push(t, everyone, backlog...)
-		expectEvents(t, "the truth", w.Watcher, "trouble")
-		expectEvents(t, "the truth", w.Watcher, "")
+		w.look(t)
+		w.look(t)
+		if len(w.events) != 2 || w.events[1].At.UnixMicro() != backlog[1].batch.MaxTime {
+			t.Errorf("it tells of %+v", w.events)
+		}
 	})
 }
 
