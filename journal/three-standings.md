@@ -35,5 +35,5 @@ A third word. The proven margin counts confirmed servers, and the margin at best
 
 ## The cost
 
-One real risk is only "cannot be confirmed", which warns and does not page: four servers that can fetch nothing, and hold no later header of the hosts whose entries they lack.
+One real risk is only "cannot be confirmed", which [pages only after half an hour](bugs/four-stuck-servers-page-nobody.md): four servers that can fetch nothing, and hold no later header of the hosts whose entries they lack.
 Each boot is followed by a reading of all disks. Its effect on the time to save was not measured; it gives way to commits, as the reading of a copy does.

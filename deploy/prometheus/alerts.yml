@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk.
           runbook_url: https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster
+      - alert: ShardWitnessManyServersOutOfMargin
+        expr: count(max_over_time(shardwitness_server_holds_all[5m]) == 0) > 3
+        for: 25m
+        labels: {severity: critical}
+        annotations:
+          summary: For half an hour, four servers or more have not been sure that a rebuild would get all that was saved from them.
+          runbook_url: https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster
       - alert: ShardWitnessSavedEntriesLost
         expr: count(shardwitness_server_lost_runs > 0)
         for: 2m

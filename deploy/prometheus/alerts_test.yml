@@ -139,6 +139,21 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
 
+  - name: three servers can fetch nothing and cannot tell what they lack, and then a fourth
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_holds_all{instance="0"}', values: '0x80'}
+      - {series: 'shardwitness_server_holds_all{instance="1"}', values: '0x80'}
+      - {series: 'shardwitness_server_holds_all{instance="2"}', values: '0x80'}
+      - {series: 'shardwitness_server_holds_all{instance="3"}', values: '1x39 0x40'}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: ShardWitnessManyServersOutOfMargin}
+      - eval_time: 72m
+        alertname: ShardWitnessManyServersOutOfMargin
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "For half an hour, four servers or more have not been sure that a rebuild would get all that was saved from them.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
+
   - name: three servers lack entries, and then a fourth
     interval: 1m
     input_series:

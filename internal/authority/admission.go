@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
@@ -100,7 +101,9 @@ func (m *admission) admit(r identity.Request) (Record, error) {
 			return Record{}, err
 		}
 	}
-	if record.Request != r {
+	// A record that was recalled from an enrollment has only these.
+	isSameHolder := record.Role == r.Role && record.Name == r.Name && slices.Equal(keysOf(record.Request), keysOf(r))
+	if !isSameHolder {
 		return Record{}, fmt.Errorf("the request of %s repeats a key of %s %s: every machine makes its own keys", r.Name, record.Role, record.Name)
 	}
 	if record.Registrar != 0 {

@@ -30,6 +30,8 @@ type holdNotes struct {
 	Names  []string     `json:"names,omitempty"` // of the holds that were published; only messages need them
 	Quiet  []trust.Hold `json:"quiet,omitempty"`
 	Lifted []liftedHold `json:"lifted,omitempty"`
+	// Purges are orders as they were before a hold or a join could suspend them, which takes their epoch out of the cluster file.
+	Purges []trust.Purge `json:"purges,omitempty"`
 }
 
 // A Hold is a legal hold as the authority knows it, with the name that the operator gave it.
@@ -96,6 +98,9 @@ func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
 	published := h
 	published.Name = a.aliasOf(h.Name)
 	c, err := a.amendForBreach(a.outlastingAJoin(func(c *trust.Cluster) error {
+		if err := a.notePurges(c.Purges); err != nil {
+			return err
+		}
 		hasSuspended := suspendPurges(c, published)
 		if !slices.Contains(c.Holds, published) {
 			c.Holds = append(c.Holds, published)
@@ -131,6 +136,35 @@ func suspendPurges(next *trust.Cluster, h trust.Hold) (hasSuspended bool) {
 		}
 	}
 	return hasSuspended
+}
+
+// notePurges comes before any of some orders is suspended. The caller holds the lock.
+func (a *Authority) notePurges(orders []trust.Purge) error {
+	notes, err := a.readHoldsFile()
+	if err != nil {
+		return err
+	}
+	noted := len(notes.Purges)
+	for _, order := range orders {
+		if order.FromEpoch < notes.firstPurged(order.Enrollment) {
+			notes.Purges = append(notes.Purges, order)
+		}
+	}
+	if len(notes.Purges) == noted {
+		return nil
+	}
+	return a.writeHoldsFile(notes)
+}
+
+// firstPurged returns the lowest epoch that is noted for an enrollment, or trust.Suspended.
+func (notes holdNotes) firstPurged(enrollment trust.Digest) uint32 {
+	first := uint32(trust.Suspended)
+	for _, order := range notes.Purges {
+		if order.Enrollment == enrollment {
+			first = min(first, order.FromEpoch)
+		}
+	}
+	return first
 }
 
 // HoldQuietly places a legal hold that no cluster file shows. The authority then neither cuts nor purges its hosts.
@@ -256,15 +290,19 @@ func (a *Authority) changeHoldNotes(change func(*holdNotes)) error {
 			return err
 		}
 		change(&notes)
-		file, err := json.MarshalIndent(notes, "", "\t")
-		if err != nil {
-			return err
-		}
 		// A backup from before the first hold lacks this file, and so has no time of it to differ. Writing the
 		// cluster file anew gives that backup away, even if it is put back by a tool that skips unchanged files.
 		if err := a.replaceFile(ClusterFile, c.Marshal()); err != nil {
 			return err
 		}
-		return a.replaceFile(HoldsFile, append(file, '\n'))
+		return a.writeHoldsFile(notes)
 	})
+}
+
+func (a *Authority) writeHoldsFile(notes holdNotes) error {
+	file, err := json.MarshalIndent(notes, "", "\t")
+	if err != nil {
+		return err
+	}
+	return a.replaceFile(HoldsFile, append(file, '\n'))
 }

@@ -37,6 +37,11 @@ func (a *Authority) TakeIn(files []*trust.Cluster, serversHave trust.ShortDigest
 			return err
 		}
 		if result != ours {
+			for _, file := range known.All() {
+				if err := a.notePurges(file.Purges); err != nil {
+					return err
+				}
+			}
 			if err := a.writeCluster(result, roomForJoin(known)); err != nil {
 				return err
 			}

@@ -109,13 +109,17 @@ func (a *Authority) preparePurge(c *trust.Cluster, order trust.Purge) (trust.Pur
 	if err != nil {
 		return trust.Purge{}, err
 	}
-	if err := checkPurge(c, holds, order, meant[0]); err != nil {
+	notes, err := a.readHoldsFile()
+	if err != nil {
+		return trust.Purge{}, err
+	}
+	if err := checkPurge(c, holds, notes, order, meant[0]); err != nil {
 		return trust.Purge{}, err
 	}
 	return order, a.CheckMayDelete(c)
 }
 
-func checkPurge(c *trust.Cluster, holds []Hold, order trust.Purge, e *trust.Enrollment) error {
+func checkPurge(c *trust.Cluster, holds []Hold, notes holdNotes, order trust.Purge, e *trust.Enrollment) error {
 	// A life that may still write is in use, and most likely not the one that was meant.
 	if !e.IsRevoked(c) {
 		return fmt.Errorf("life %d of %s is not revoked, and only a revoked life can be purged: run 'shardwitness revoke' first", order.Life, order.Host)
@@ -129,9 +133,13 @@ func checkPurge(c *trust.Cluster, holds []Hold, order trust.Purge, e *trust.Enro
 		}
 	}
 
-	earlier, found := c.PurgeOf(order.Enrollment)
-	if found && earlier.FromEpoch < order.FromEpoch {
-		return fmt.Errorf("life %d of %s is purged from epoch %d on already, and that cannot be taken back", order.Life, order.Host, earlier.FromEpoch)
+	// An order may have been carried out before it was suspended. With a later epoch, nothing would explain what it has erased.
+	first := notes.firstPurged(order.Enrollment)
+	if earlier, found := c.PurgeOf(order.Enrollment); found {
+		first = min(first, earlier.FromEpoch)
+	}
+	if first < order.FromEpoch {
+		return fmt.Errorf("life %d of %s is purged from epoch %d on already, and that cannot be taken back", order.Life, order.Host, first)
 	}
 	return nil
 }

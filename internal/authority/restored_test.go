@@ -366,3 +366,28 @@ func TestAnAuthorityWhoseWholeDiskIsPutBackCannotTellAForgottenLifeFromNone(t *t
 		}
 	}
 }
+
+// Promise 51. An enrollment does not show all that its request had.
+func TestARecalledHostIsRenewedByItsOwnRequest(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	lives(t, a, hostRequest("db"))
+	revoked, err := a.RevokeHosts(HostRevocation{Hosts: []string{"db"}})
+	must(t, err)
+	restore := backUpRegister(t, a)
+	request := hostRequest("db")
+	request.AfterVersion = revoked.Version
+	forgotten, err := a.EnrollOn(Terms{NewLives: []string{"db"}}, request)
+	must(t, err)
+	restore()
+	_, err = a.Recall(forgotten...)
+	must(t, err)
+
+	renewed, err := a.EnrollOn(Terms{Until: time.Now().Add(time.Hour)}, request)
+	must(t, err)
+	if renewed[0].Life != 2 || renewed[0].NotAfter.IsZero() {
+		t.Errorf("the renewal is %+v", renewed[0])
+	}
+	request.Root[0]++
+	_, err = a.EnrollOn(Terms{}, request)
+	refused(t, err, "repeats a key")
+}

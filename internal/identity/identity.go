@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -168,6 +169,34 @@ func (id *Identity) Rekey() (Request, error) {
 	return id.addGeneration(trust.Key{})
 }
 
+// AddKeysOf gives a server the keys of another copy of its folder, such as a backup, and keeps its own. It returns how many were new.
+// To copy one folder over the other would destroy the keys that only this one has.
+func (id *Identity) AddKeysOf(other *Identity) (added int, err error) {
+	if err := errors.Join(id.Expect(Server), other.Expect(Server)); err != nil {
+		return 0, err
+	}
+	// The newest keys come last. A folder that has lost its request counts as the older.
+	own, _ := id.Request()
+	others, _ := other.Request()
+	earlier, later := other.Keys, id.Keys
+	isOtherNewer := !hasKeys(id.Keys, other.Link()) && (others.Made > own.Made || hasKeys(other.Keys, id.Link()))
+	if isOtherNewer {
+		earlier, later = later, earlier
+	}
+	isInLater := func(g Generation) bool { return hasKeys(later, g.Sign) }
+	joined := append(slices.DeleteFunc(slices.Clone(earlier), isInLater), later...)
+	added = len(joined) - len(id.Keys)
+	id.Keys = joined
+	if err := id.writeKeys(); err != nil || !isOtherNewer {
+		return added, err
+	}
+	return added, id.writeJSON(RequestFile, others)
+}
+
+func hasKeys(generations []Generation, sign ed25519.PrivateKey) bool {
+	return slices.ContainsFunc(generations, func(g Generation) bool { return g.Sign.Equal(sign) })
+}
+
 func (id *Identity) addGeneration(root trust.Key) (Request, error) {
 	_, sign, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -202,14 +231,20 @@ func (id *Identity) writeKeys() error {
 		}
 		file.Keys = append(file.Keys, s)
 	}
-	if id.passphrase == "" {
-		return id.writeJSON(KeysFile, file)
+	text, err := json.Marshal(file)
+	text = append(text, '\n')
+	if err == nil && id.passphrase != "" {
+		text, err = encryptKeys(text, id.passphrase)
 	}
-	encrypted, err := encryptKeys(file, id.passphrase)
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(id.disk, filepath.Join(id.Dir, KeysFile), encrypted)
+	// A link may lead into a vault. To replace the link would leave the old file there as it was, and put the keys outside.
+	name := filepath.Join(id.Dir, KeysFile)
+	if target, err := filepath.EvalSymlinks(name); err == nil && id.disk == durable.OS {
+		name = target
+	}
+	return durable.WriteFile(id.disk, name, text)
 }
 
 func (id *Identity) writeJSON(name string, v any) error {

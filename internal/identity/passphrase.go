@@ -2,7 +2,6 @@ package identity
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +27,7 @@ func (id *Identity) SetPassphrase(passphrase string) error {
 
 func isEncrypted(file []byte) bool { return bytes.Contains(file, []byte(armor.Header)) }
 
-func encryptKeys(keys keysFile, passphrase string) ([]byte, error) {
+func encryptKeys(text []byte, passphrase string) ([]byte, error) {
 	recipient, err := age.NewScryptRecipient(passphrase)
 	if err != nil {
 		return nil, err
@@ -39,7 +38,8 @@ func encryptKeys(keys keysFile, passphrase string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(json.NewEncoder(encrypting).Encode(keys), encrypting.Close(), armored.Close())
+	_, err = encrypting.Write(text)
+	err = errors.Join(err, encrypting.Close(), armored.Close())
 	return file.Bytes(), err
 }
 

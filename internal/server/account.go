@@ -99,6 +99,7 @@ func (s *Server) accountFor(maySee func(host string) bool) wire.Account {
 		WriteFault:   s.writeFault(),
 		LacksKeys:    s.holdsUnopenable.Load(),
 		CannotFetch:  s.lost.CannotFetch(),
+		RefusesReads: s.config.IsReadLogBroken != nil && s.config.IsReadLogBroken(),
 	}
 	if s.mayLackUnseen() || s.repairer.IsFaulty() {
 		account.LevelAgo = wire.Never

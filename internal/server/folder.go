@@ -49,7 +49,7 @@ func (s *Server) readFolder() error {
 
 	s.index, s.key = placeIn(cluster, s.config.Identity)
 	if s.key == nil {
-		return fmt.Errorf("version %d of the cluster file has no server with the keys in %s: check both paths, or have the authority add these keys", cluster.Version, s.config.Identity.Dir)
+		return fmt.Errorf("version %d of the cluster file has no server with the keys in %s: check both paths, take in its newer keys with 'shardwitness keygen server --add-keys', or have the authority add these keys", cluster.Version, s.config.Identity.Dir)
 	}
 	if s.lacksAKeyFrom(cluster.Version) {
 		return fmt.Errorf("the keys in %s are damaged: they lack the unwrap key that the cluster file lists for server %d, so it could take no write: restore them from a backup, or re-key the server", s.config.Identity.Dir, s.index)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -171,4 +172,38 @@ func TestAServerKnowsThatItLacksTheKeyToAStoredEpoch(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Promise 39. The lost key is neither the first nor the last, and only the middle of the second stream needs it.
+func TestAServerKnowsThatItLacksAKeyFromTheMiddleOfItsList(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		early, h := b.Enroll("a-early", 1), b.Enroll("web-1", 1)
+		write := func(h *fixture.Host, epochs int) {
+			b.start(all...)
+			for range epochs {
+				b.write(h, all, epoch(h, 1, chain.Turn)...)
+			}
+			b.stop(all...)
+		}
+		rekey := func(kept ...identity.Generation) {
+			b.loseKeys(0)
+			b.Servers[0].Keys = append(kept, b.Servers[0].Keys...)
+		}
+		first := b.Servers[0].Keys[0]
+		write(early, 1)
+		write(h, 5)
+		rekey(first)
+		write(h, 1)
+		rekey(first, b.Servers[0].Keys[1])
+		write(h, 3)
+
+		b.start(all...)
+		time.Sleep(time.Minute)
+		b.expectNoKnownLack(all...)
+		b.stop(0)
+		b.Servers[0].Keys = slices.Delete(b.Servers[0].Keys, 1, 2)
+		b.start(0)
+		time.Sleep(time.Minute)
+		b.expectKnownLack(0)
+	})
 }

@@ -124,10 +124,12 @@ func (s *Server) watchLostKeys() {
 	defer tick.Stop()
 	searchedAt := s.store.Losses()
 	streams := s.store.Streams("")
+	unsearched := streams
 	for {
 		losses := s.store.Losses()
 		if losses != searchedAt {
 			searchedAt, streams = losses, s.store.Streams("")
+			unsearched = streams
 		}
 		for len(streams) > 0 && s.ctx.Err() == nil && !s.mayNeedALostKey(streams[0]) {
 			streams = streams[1:]
@@ -136,7 +138,13 @@ func (s *Server) watchLostKeys() {
 			s.allOpenableAt.Store(&losses)
 		}
 		s.keyless.forgetDeleted(s.store.Keepable)
-		hasFoundOne := len(streams) > 0 && s.needsALostKey(streams[0])
+		for len(streams) > 0 && len(unsearched) > 0 && s.ctx.Err() == nil && !s.needsALostKey(unsearched[0]) {
+			unsearched = unsearched[1:]
+		}
+		hasFoundOne := len(streams) > 0 && len(unsearched) > 0
+		if !hasFoundOne && len(streams) > 0 {
+			hasFoundOne = s.needsALostKey(streams[0]) // it may have been unreadable when it was searched
+		}
 		s.holdsUnopenable.Store(hasFoundOne || slices.ContainsFunc(s.keyless.streams(), s.needsALostKey))
 		select {
 		case <-s.ctx.Done():
@@ -153,10 +161,35 @@ func (s *Server) mayNeedALostKey(stream chain.Stream) bool {
 	return err != nil || oldest != nil && s.lacksAKeyFrom(oldest.ClusterVersion)
 }
 
-// needsALostKey reports whether the oldest epoch that is held of a stream is known to be wrapped to a lost key.
+// needsALostKey reports whether any epoch that is held of a stream is known to be wrapped to a lost key.
 func (s *Server) needsALostKey(stream chain.Stream) bool {
-	oldest, err := s.oldestCheckpoint(stream)
-	return err == nil && oldest != nil && s.lacksTheKeyAt(oldest.ClusterVersion)
+	stretches, _ := s.store.Stretches(stream) // what cannot be read is only a doubt
+	return slices.ContainsFunc(stretches, func(held chain.Stretch) bool { return s.anyNeedsALostKey(stream, held.Epochs) })
+}
+
+// anyNeedsALostKey halves some epochs until both ends have the same key. A host never returns to an earlier
+// cluster file, so all between have that key too.
+func (s *Server) anyNeedsALostKey(stream chain.Stream, epochs chain.Range) bool {
+	ends, err := s.store.Checkpoints([]store.EpochName{{Stream: stream, Epoch: epochs.First}, {Stream: stream, Epoch: epochs.Last}})
+	if err != nil {
+		return false
+	}
+	var keys [2]trust.Key // zero for an epoch that is held without its checkpoint
+	for i, end := range ends {
+		if end == nil {
+			continue
+		}
+		if s.lacksTheKeyAt(end.ClusterVersion) {
+			return true
+		}
+		keys[i] = s.Cluster().Servers[s.index].From(end.ClusterVersion)[0].Unwrap
+	}
+	if keys[0] == keys[1] || epochs.Last-epochs.First < 2 {
+		return false
+	}
+	middle := epochs.First + (epochs.Last-epochs.First)/2
+	return s.anyNeedsALostKey(stream, chain.Range{First: epochs.First, Last: middle}) ||
+		s.anyNeedsALostKey(stream, chain.Range{First: middle, Last: epochs.Last})
 }
 
 var errNoCheckpoint = errors.New("the oldest epoch is held without its checkpoint")

@@ -153,3 +153,22 @@ func TestNothingIsLostThatAPurgeMayHaveErasedBeforeAQuietHold(t *testing.T) {
 		}
 	})
 }
+
+// Promises 39 and 42. A hold in the cluster file takes the epoch out of the order. The purge had left some small epochs unerased.
+func TestNothingIsLostThatAPurgeMayHaveErasedBeforeAHoldSuspendedIt(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		purged, damaged := b.Enroll("purged", 1), b.Enroll("damaged", 1)
+		for _, h := range []*fixture.Host{damaged, purged} {
+			first, _, third := epoch(h, 1, chain.Turn), epoch(h, 1, chain.Turn), epoch(h, 1, chain.Turn)
+			b.write(h, all, slices.Concat(first, third, epoch(h, 3, chain.Stop))...)
+		}
+		b.publish(purgeFrom(purged, trust.Suspended))
+		time.Sleep(time.Minute)
+		for _, i := range all {
+			if account := b.awaitLevel(i); account.Lost != 1 || account.FirstLost != "damaged/1:3-4" {
+				t.Errorf("server %d has lost %d runs, from %s on", i, account.Lost, account.FirstLost)
+			}
+		}
+	})
+}

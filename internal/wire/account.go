@@ -55,6 +55,8 @@ type Account struct {
 	// CannotFetch says that it lacks entries although their host has signed that they were saved, and that
 	// repair has tried and failed. Unlike with Lost, enough peers may have them.
 	CannotFetch bool
+	// RefusesReads says that it cannot write its log, and so opens no key share (R13).
+	RefusesReads bool
 }
 
 func (*Account) Kind() Kind { return KindAccount }
@@ -69,9 +71,12 @@ func (m *Account) Append(b []byte) []byte {
 	b = codec.Uvarint(b, uint64(m.WroteAgo))
 	b = appendText(b, m.WriteFault)
 	b = codec.Uvarint(b, uint32(m.Detoured))
-	// These are left out if both are false, so that servers and tools can be upgraded in either order.
-	if m.LacksKeys || m.CannotFetch {
+	// These are left out while they are false, so that servers and tools can be upgraded in either order.
+	if m.LacksKeys || m.CannotFetch || m.RefusesReads {
 		b = codec.Bool(codec.Bool(b, m.LacksKeys), m.CannotFetch)
+	}
+	if m.RefusesReads {
+		b = codec.Bool(b, true)
 	}
 	return b
 }
@@ -86,13 +91,18 @@ func (m *Account) Read(r *codec.Reader) {
 	m.WroteAgo = time.Duration(r.Uvarint(uint64(Never)))
 	m.WriteFault = readText(r)
 	m.Detoured = disperse.Set(r.Uvarint(uint64(disperse.Everyone)))
-	m.LacksKeys, m.CannotFetch = false, false
+	m.LacksKeys, m.CannotFetch, m.RefusesReads = false, false, false
 	if r.Len() == 0 {
 		return
 	}
 	m.LacksKeys = r.Bool()
 	m.CannotFetch = r.Bool()
-	if !m.LacksKeys && !m.CannotFetch {
+	isLastTrue := m.LacksKeys || m.CannotFetch
+	if r.Len() > 0 {
+		m.RefusesReads = r.Bool()
+		isLastTrue = m.RefusesReads
+	}
+	if !isLastTrue {
 		r.Fail()
 	}
 }

@@ -51,6 +51,7 @@ func samples() []wire.Message {
 		&wire.Account{LevelAgo: wire.Never, AwaitsFiles: true, Lost: 2, FirstLost: "web-1/1:5-9", UncheckedFor: 3, WroteAgo: 4, WriteFault: "it hangs", Detoured: 7},
 		&wire.Account{LacksKeys: true},
 		&wire.Account{CannotFetch: true},
+		&wire.Account{RefusesReads: true},
 		&wire.AskAbout{}, &wire.About{SteadyTime: 5, Release: "v1.2.3"},
 		&wire.AskWait{}, &wire.Wait{Wait: expiry.Wait{Cuts: trust.Digest{1}}}, &wire.Clearance{Clearance: expiry.Clearance{SealedHolds: [][16]byte{{1}}}},
 		&wire.AskSealedHolds{Unless: trust.Digest{1}}, &wire.SealedHold{SealedHold: expiry.SealedHold{Revised: date, IsReleased: true}},

@@ -12,7 +12,7 @@ Fixed.
 The simulator's judge no longer excuses the case.
 
 **Other options.** To leave such a batch's time out takes the next checkpoint in advance, and so a new field in the evidence. To take the passing back needs none.
-Servers could call the batch a rival of the next checkpoint. But the batch can come first, and would then stop the host. To ask that the checkpoint was witnessed before the window's end fails a host that restarts in an outage.
+Servers could call the batch a rival of the next checkpoint. But the batch can come first, and would then stop the host, which [we later accepted](restored-host-goes-on.md). To ask that the checkpoint was witnessed before the window's end fails a host that restarts in an outage.
 
 **Cost.** The checkpoint may be the thief's, and the batch the host's. His entries with old times are then valid in a window that ends between the host's last entry and that batch, as they are in the whole stream. They used to be strays.
 The two histories give the same records, and the window is `damaged` in both.

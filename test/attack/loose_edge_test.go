@@ -64,11 +64,12 @@ func TestAThiefWhoLeavesOutAnEmptyBatchDamagesTheWindow(t *testing.T) {
 			until := time.UnixMicro(f.victim.Now).Add(time.Second)
 			f.victim.Now = until.UnixMicro() + 1
 			idle := f.victim.batch(0, chain.Turn)
-			f.victim.save(t)
 			if !leavesItOut {
+				f.victim.save(t)
 				f.thief.Tip.Batch = idle.hash()
 			}
 			f.thief.epoch(t, 1, chain.Stop)
+			f.victim.save(t) // a checkpoint that leaves it out has to come first, or it gets no votes (R7)
 			f.thief.save(t)
 
 			o := s.investigator(t).rebuild(t, rebuild.Request{Host: f.victim.name(), Until: until})

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -31,6 +32,8 @@ type MessageQueue struct {
 	dropped atomic.Int64
 	// writingSince is when the write that is under way began, or nil.
 	writingSince atomic.Pointer[time.Time]
+	hasFailed    atomic.Bool // at its last write
+	to           io.Writer
 }
 
 // A queuedMessage has a text, or a channel that gets the outcome once it and all before it are written, or both.
@@ -41,17 +44,15 @@ type queuedMessage struct {
 
 // NewMessageQueue writes to w for as long as the program runs. direct is a log that writes there too.
 func NewMessageQueue(w io.Writer, direct *slog.Logger) *MessageQueue {
-	q := &MessageQueue{queue: make(chan queuedMessage, maxQueuedMessages)}
+	q := &MessageQueue{queue: make(chan queuedMessage, maxQueuedMessages), to: w}
 	go func() {
 		for message := range q.queue {
 			q.writingSince.Store(new(time.Now()))
-			dropped := q.dropped.Swap(0)
-			if dropped > 0 {
-				direct.Warn("messages were dropped because standard error was not read", "count", dropped)
-			}
+			q.reportDropped(direct)
 			var err error
 			if message.text != nil {
 				_, err = w.Write(message.text)
+				q.noteWritten(1, err)
 			}
 			q.writingSince.Store(nil)
 			if message.written != nil {
@@ -60,6 +61,37 @@ func NewMessageQueue(w io.Writer, direct *slog.Logger) *MessageQueue {
 		}
 	}()
 	return q
+}
+
+func (q *MessageQueue) reportDropped(direct *slog.Logger) {
+	dropped := q.dropped.Swap(0)
+	if dropped == 0 {
+		return
+	}
+	line := slog.NewRecord(time.Now(), slog.LevelWarn, "messages were dropped because standard error was not read", 0)
+	line.Add("count", dropped)
+	q.noteWritten(dropped, direct.Handler().Handle(context.Background(), line))
+}
+
+func (q *MessageQueue) noteWritten(messages int64, err error) {
+	q.hasFailed.Store(err != nil)
+	if err != nil {
+		q.dropped.Add(messages)
+	}
+}
+
+// IsBroken reports whether a message would not be written now. After a failure, each call has the queue try again.
+func (q *MessageQueue) IsBroken() bool {
+	hasFailed := q.hasFailed.Load()
+	if hasFailed && len(q.queue) == 0 {
+		q.Write(nil)
+	}
+	return hasFailed || q.isStalled() || hasLostItsReader(q.to)
+}
+
+func (q *MessageQueue) isStalled() bool {
+	since := q.writingSince.Load()
+	return since != nil && time.Since(*since) >= flushPatience
 }
 
 // Write takes one whole message.
@@ -99,8 +131,7 @@ func (q *MessageQueue) sendAndWait(text []byte) error {
 type patientWriter struct{ *MessageQueue }
 
 func (w patientWriter) Write(text []byte) (int, error) {
-	since := w.writingSince.Load()
-	if since != nil && time.Since(*since) >= flushPatience {
+	if w.isStalled() {
 		return 0, errStalled
 	}
 	if err := w.sendAndWait(bytes.Clone(text)); err != nil {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,4 +90,57 @@ func TestAPatientWriterFailsWhileItsReaderHasStalledOrGoneAndWaitsOnlyOnce(t *te
 			t.Error("the reader has gone, and it succeeds")
 		}
 	})
+}
+
+// A flakyWriter is a file on a disk that fills up.
+type flakyWriter struct {
+	isFull atomic.Bool
+	bytes.Buffer
+}
+
+func (w *flakyWriter) Write(text []byte) (int, error) {
+	if w.isFull.Load() {
+		return 0, io.ErrShortWrite
+	}
+	return w.Buffer.Write(text)
+}
+
+func TestAQueueIsBrokenFromAFailedWriteUntilOneSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var file flakyWriter
+		q := NewMessageQueue(&file, slog.New(slog.NewTextHandler(&file, nil)))
+		defer close(q.queue)
+		isBroken := func() bool {
+			q.IsBroken()
+			synctest.Wait()
+			defer synctest.Wait()
+			return q.IsBroken()
+		}
+		file.isFull.Store(true)
+		fmt.Fprintln(q, "lost")
+		if !isBroken() {
+			t.Error("a write has failed unnoticed")
+		}
+		file.isFull.Store(false)
+		if isBroken() || !strings.Contains(file.String(), "count=1\n") {
+			t.Errorf("with room again, it is broken or has written %q", file.String())
+		}
+	})
+}
+
+func TestAQueueKnowsWithoutWritingThatItsPipeHasNoReader(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	q := NewMessageQueue(writer, slog.New(slog.DiscardHandler))
+	defer close(q.queue)
+	if q.IsBroken() {
+		t.Error("it is broken while it has a reader")
+	}
+	reader.Close()
+	if !q.IsBroken() {
+		t.Error("it has not noticed")
+	}
 }

@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 )
@@ -51,10 +55,17 @@ func (p *Passphrase) Unlock(dir string) (*identity.Identity, error) {
 // Choose gets a passphrase that is to be set. One that is typed has to be typed twice, and only that can be empty.
 func (p *Passphrase) Choose(prompt string) (string, error) {
 	if p.File != "" {
-		return p.read()
+		text, err := p.read()
+		if err != nil {
+			return "", err
+		}
+		return text, checkTypable(text)
 	}
 	first, err := p.ask(prompt)
 	if err != nil || first == "" {
+		return "", err
+	}
+	if err := checkTypable(first); err != nil {
 		return "", err
 	}
 	if len(first) > longestPassphrase {
@@ -65,6 +76,25 @@ func (p *Passphrase) Choose(prompt string) (string, error) {
 		err = errors.New("the two passphrases differ, and nothing was changed")
 	}
 	return first, err
+}
+
+// checkTypable refuses a new passphrase that is not what it looks like. Once its file was gone, nobody could open the key.
+func checkTypable(passphrase string) error {
+	isInvisible := func(r rune) bool { return !unicode.IsPrint(r) }
+	var flaw string
+	switch {
+	case !utf8.ValidString(passphrase):
+		flaw = "is not in UTF-8"
+	case strings.ContainsFunc(passphrase, isInvisible):
+		flaw = "has a tab, a special space or another invisible character"
+	case strings.TrimSpace(passphrase) != passphrase:
+		flaw = "begins or ends with a space"
+	case !norm.NFC.IsNormalString(passphrase):
+		flaw = "has accents apart from their letters, as some editors save them"
+	default:
+		return nil
+	}
+	return fmt.Errorf("the new passphrase %s, so it might not be typed the same way later: nothing was changed", flaw)
 }
 
 // read returns the file's one line. An empty file is refused: a store of secrets that has failed leaves one.

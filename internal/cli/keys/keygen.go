@@ -22,7 +22,7 @@ var roles = []string{
 const registrarRole = "registrar"
 
 func newKeygenCommand() *cobra.Command {
-	var dir, clusterFile string
+	var dir, clusterFile, backup string
 	var again bool
 	var passphrase *command.Passphrase
 	cmd := &cobra.Command{
@@ -56,10 +56,14 @@ same request again. For new keys, use an empty folder.`,
 				return command.UsageError("unknown role %q: use authority, server, relay, host, investigator or registrar", role)
 			case again && role != identity.Server:
 				return command.UsageError("--rekey is for servers: any other %s makes new keys in a new folder", role)
+			case backup != "" && role != identity.Server:
+				return command.UsageError("--add-keys is for servers: any other %s has only one set of keys", role)
 			case role == identity.Authority:
 				request, err = makeAuthority(cmd, dir, name, passphrase)
 			case cmd.Flags().Changed("passphrase-file"):
 				return command.UsageError("only an authority's key can have a passphrase")
+			case backup != "":
+				return takeInServerKeys(cmd, dir, name, backup)
 			case again:
 				request, err = addServerKeys(dir, name)
 			case role == identity.Host:
@@ -93,6 +97,9 @@ same request again. For new keys, use an empty folder.`,
 	// Turn it on to re-key a server, as docs/runbooks.md describes. The gain was not measured. No journal entry is
 	// about this switch; the nearest is journal/bug-rekey-under-the-wrong-number.md.
 	cmd.Flags().BoolVar(&again, "rekey", false, "add new keys to a server's folder; the old ones stay, to open what is stored")
+	cmd.Flags().StringVar(&backup, "add-keys", "", "add the keys in this `DIR`, such as a backup, to those in a server's folder, and make no new ones")
+	cmd.MarkFlagDirname("add-keys")
+	cmd.MarkFlagsMutuallyExclusive("rekey", "add-keys")
 	return cmd
 }
 
@@ -124,13 +131,35 @@ func makeKeysOnce(cmd *cobra.Command, dir string, role identity.Role, name strin
 	return request, nil
 }
 
-func addServerKeys(dir, name string) (identity.Request, error) {
+func loadNamed(dir, name string) (*identity.Identity, error) {
 	id, err := identity.Load(dir)
+	if err == nil && id.Name != name {
+		return nil, fmt.Errorf("%s holds the keys of %s, not of %s", dir, id.Name, name)
+	}
+	return id, err
+}
+
+func addServerKeys(dir, name string) (identity.Request, error) {
+	id, err := loadNamed(dir, name)
 	if err != nil {
 		return identity.Request{}, err
 	}
-	if id.Name != name {
-		return identity.Request{}, fmt.Errorf("%s holds the keys of %s, not of %s", dir, id.Name, name)
-	}
 	return id.Rekey()
+}
+
+func takeInServerKeys(cmd *cobra.Command, dir, name, backup string) error {
+	id, err := loadNamed(dir, name)
+	if err != nil {
+		return err
+	}
+	other, err := loadNamed(backup, name)
+	if err != nil {
+		return err
+	}
+	added, err := id.AddKeysOf(other)
+	if err != nil {
+		return err
+	}
+	command.Say(cmd, "Sets of keys in %s: %d, of which %d are new to it. A server reads them when it starts.", dir, len(id.Keys), added)
+	return nil
 }

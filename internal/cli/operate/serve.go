@@ -58,6 +58,7 @@ no other step. /readyz succeeds once it holds all that was saved, and can write.
 		heap := process.LimitServerHeap(cmd.Context(), budget.Divide(config.Limits).Heap)
 		log := openLog()
 		config.Logger, config.ReadLogger, config.Metrics = log.Logger, log.Patient, monitor.Registry
+		config.IsReadLogBroken = log.Queue.IsBroken
 		return serve(cmd.Context(), config, listen, monitor, heap)
 	}
 	return cmd
@@ -138,7 +139,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 func warnOfLostKeys(log *slog.Logger, listed trust.Server, id *identity.Identity) {
 	for _, g := range listed.Keys {
 		if !slices.ContainsFunc(id.Keys, func(own identity.Generation) bool { return trust.Key(own.Unwrap.PublicKey().Bytes()) == g.Unwrap }) {
-			log.Warn("earlier keys of this server are missing, so it counts as lost for the epochs that used them: restore those keys",
+			log.Warn("earlier keys of this server are missing, so it counts as lost for the epochs that used them: take them from a backup with 'shardwitness keygen server --add-keys'",
 				"since_version", g.Since, "key", g.Sign)
 		}
 	}

@@ -42,6 +42,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("seconds_since_compared", "The age of the comparison with its peers. It may lack what was saved since.", s.ComparedAgo.Seconds(), nil)
 	gauge("holds_all", "1 while its indexes show all that was saved. It is confirmed if it also has no unverified bytes.", command.OneIf(s.isLevel(0)), nil)
 	gauge("lacking", "1 while it knows that it lacks entries, or the keys to them.", command.OneIf(s.standing(0) == lacking), nil)
+	gauge("refuses_reads", "1 while it cannot write to its log, and so opens nothing for investigators.", command.OneIf(s.account.RefusesReads), nil)
 	gauge("lost_runs", "Runs of saved entries that it lacks and too few peers have, unless their loss was accepted.", float64(s.account.Lost), nil)
 	gauge("seconds_unchecked", "How long its least recently checked bytes have gone unread.", s.account.UncheckedFor.Seconds(), nil)
 	gauge("peers_detoured", "Peers that it reaches only through a third site.", float64(s.account.Detoured.Len()), nil)

@@ -64,6 +64,7 @@ type serverStatus struct {
 	AwaitsFiles    bool         `json:"awaits_files"`
 	LacksKeys      bool         `json:"lacks_keys"`
 	CannotFetch    bool         `json:"cannot_fetch"`
+	RefusesReads   bool         `json:"refuses_reads"`
 	OnProbation    bool         `json:"on_probation"`
 	ComparedAgo    float64      `json:"seconds_since_compared"`
 	Unheard        []int        `json:"unheard_peers,omitempty"`
@@ -256,7 +257,7 @@ func summarize(known trust.Known, answers []answer, waited time.Duration) cluste
 			Release: a.about.Release, Writable: a.checkWritable() == nil, Detoured: slices.Collect(claims.Detoured.All()),
 			Lost: claims.Lost, FirstLost: command.Printable(claims.FirstLost), AwaitsFiles: claims.AwaitsFiles,
 			UncheckedFor: math.Ceil(claims.UncheckedFor.Seconds()), ErasedOnHold: claims.ErasedOnHold,
-			LacksKeys: claims.LacksKeys, CannotFetch: claims.CannotFetch,
+			LacksKeys: claims.LacksKeys, CannotFetch: claims.CannotFetch, RefusesReads: claims.RefusesReads,
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, command.Printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -338,10 +339,13 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 		notes = append(notes, "misses files that it had, and has yet to find or to repair them: check --disk and --remote")
 	}
 	if s.LacksKeys {
-		notes = append(notes, "cannot help to open some entries, since it has lost their key: restore its old keys")
+		notes = append(notes, "cannot help to open some entries, since it has lost their key: restore its old keys beside the new, with 'keygen server --add-keys' and never by copying")
 	}
 	if s.CannotFetch {
 		notes = append(notes, "lacks SAVED entries, and has so far failed to fetch them")
+	}
+	if s.RefusesReads {
+		notes = append(notes, errRefusesReads.Error())
 	}
 	if s.HeldBack > 0 {
 		notes = append(notes, fmt.Sprintf("hosts that it neither takes nor repairs for want of disk, which its log names: %d", s.HeldBack))

@@ -58,6 +58,8 @@ func (a answer) behindEntries() uint64 {
 	return behind
 }
 
+var errRefusesReads = errors.New("refuses all reads, since it cannot write to its log: see to its standard error")
+
 // checkHolds fails unless the server is known to hold all that was saved more than some time ago.
 func (a answer) checkHolds(ago time.Duration) error {
 	claims := a.claims()
@@ -68,6 +70,8 @@ func (a answer) checkHolds(ago time.Duration) error {
 		return a.diskFault()
 	case a.state() != chain.Ready:
 		return errors.New(a.state().String())
+	case claims.RefusesReads: // no rebuild could get at what it holds
+		return errRefusesReads
 	case claims.Lost > 0:
 		return errors.New("it lacks saved entries that too few peers have")
 	case claims.LevelAgo > ago, a.Unrepaired > 0 && a.Unsettled > 0:

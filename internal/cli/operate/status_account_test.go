@@ -81,6 +81,7 @@ func TestSavedEntriesAreAtRiskOnlyIfFourServersAreKnownToLackSome(t *testing.T) 
 		{"has doubts to clear", func(a *answer) { a.BehindEntries, a.account.LevelAgo = 50, wire.Never }, unconfirmed},
 		{"refills", func(a *answer) { a.BehindEntries, a.TimeToGo, a.account.LevelAgo = 50, time.Hour, wire.Never }, lacking},
 		{"lacks lost entries", func(a *answer) { a.account.Lost = 1 }, lacking},
+		{"cannot log reads", func(a *answer) { a.account.RefusesReads = true }, unconfirmed},
 		{"has lost keys", func(a *answer) { a.account.LacksKeys, a.account.LevelAgo = true, wire.Never }, lacking},
 		{"cannot fetch what is a second old", func(a *answer) { a.Unsettled, a.Unrepaired, a.account.CannotFetch = 1, 1, true }, unconfirmed},
 		{"cannot fetch what was saved", func(a *answer) { a.account.CannotFetch, a.account.LevelAgo = true, wire.Never }, lacking},

@@ -32,6 +32,11 @@ const Suspended = math.MaxUint32
 // LifeName returns the order's host and the number of its life.
 func (p Purge) LifeName() LifeName { return LifeName{Host: p.Host, Life: p.Life} }
 
+// MayHaveErased reports whether servers may have erased an epoch by the order, now or before it was suspended.
+func (p Purge) MayHaveErased(epoch uint32) bool {
+	return epoch >= p.FromEpoch || p.FromEpoch == Suspended
+}
+
 // PurgeOf returns the order for an enrollment, if there is one.
 func (c *Cluster) PurgeOf(enrollment Digest) (Purge, bool) {
 	i := slices.IndexFunc(c.Purges, func(p Purge) bool { return p.Enrollment == enrollment })

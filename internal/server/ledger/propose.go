@@ -114,6 +114,15 @@ func (s *StreamState) checkMayVote(e *EpochState, offer *Offer, burst *Burst) (i
 	if rival := s.voteAgainst(&offer.Vote); rival != nil {
 		return false, s.refuseForVote(rival, &offer.Vote)
 	}
+	if checkpoint := offer.Record.Checkpoint; checkpoint != nil && offer.IsMarked {
+		isOfACopy, err := s.passesOverABatch(checkpoint, &burst.Bill)
+		if err != nil {
+			return false, err
+		}
+		if isOfACopy {
+			return false, &Refusal{Reason: takenByRival}
+		}
+	}
 	if !s.ledger.mayVote(s.id) {
 		return false, errAbstains
 	}

@@ -42,11 +42,12 @@ func (s *Search) provenHoles(stream chain.Stream, stretches []chain.Stretch, cut
 	return holes, false, nil
 }
 
-// mayBePurged is for a purge that a quiet hold has suspended. The peers may have erased just some of its epochs by then.
+// mayBePurged is for a purge that a hold has suspended. The peers may have erased just some of its epochs by then.
+// A quiet hold leaves the order as it is. Any other takes its epoch out, so that it may have erased any.
 func (s *Search) mayBePurged(stream chain.Stream, g gap) bool {
 	return slices.ContainsFunc(s.config.Cluster().Purges, func(order trust.Purge) bool {
 		isOfLife := order.Host == stream.Host && order.Life == stream.Life
-		return isOfLife && order.FromEpoch <= min(g.after.Epoch+1, g.before.Epoch)
+		return isOfLife && order.MayHaveErased(min(g.after.Epoch+1, g.before.Epoch))
 	})
 }
 

@@ -102,7 +102,9 @@ type Search struct {
 type brokenStream struct {
 	stretches []chain.Stretch // from which the rest was worked out; nil if they could not be read
 	firstKept uint32
-	holes     []suspect
+	// clusterVersion is of the file whose purges were allowed for.
+	clusterVersion uint32
+	holes          []suspect
 	// hasOpenHole says that there is also one that nothing proves saved yet.
 	hasOpenHole bool
 	// soundAt is repair's level at the last pass that could read the stream.
@@ -226,7 +228,8 @@ func (s *Search) look(stream chain.Stream, levelAt time.Time) *brokenStream {
 	if err != nil {
 		return before.unreadable()
 	}
-	if before.firstKept == cut.FirstKept() && before.hasSameHolesAs(stretches) {
+	clusterVersion := s.config.Cluster().Version
+	if before.firstKept == cut.FirstKept() && before.clusterVersion == clusterVersion && before.hasSameHolesAs(stretches) {
 		before.soundAt = levelAt
 		return before
 	}
@@ -234,7 +237,7 @@ func (s *Search) look(stream chain.Stream, levelAt time.Time) *brokenStream {
 	if err != nil {
 		return before.unreadable()
 	}
-	now := &brokenStream{stretches: stretches, firstKept: cut.FirstKept(), hasOpenHole: hasOpenHole, soundAt: levelAt}
+	now := &brokenStream{stretches: stretches, firstKept: cut.FirstKept(), clusterVersion: clusterVersion, hasOpenHole: hasOpenHole, soundAt: levelAt}
 	for _, hole := range holes {
 		now.holes = append(now.holes, suspectFor(hole, before.soundAt, before.holes...))
 	}

@@ -59,7 +59,7 @@ func (r *Repairer) SignedEnd(ctx context.Context, peer int, end catchup.ThinEnd)
 // mayBePurged allows for a purge that was carried out before it was suspended.
 func mayBePurged(c *chain.Checkpoint, cluster *trust.Cluster) bool {
 	order, isOrdered := cluster.PurgeOf(c.Enrollment.Digest())
-	return isOrdered && (c.Epoch >= order.FromEpoch || order.FromEpoch == trust.Suspended)
+	return isOrdered && order.MayHaveErased(c.Epoch)
 }
 
 func checkpointIn(frame wire.Frame) (*chain.Checkpoint, error) {
