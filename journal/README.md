@@ -42,6 +42,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [detours.md](detours.md) | How servers agree while the link between two sites is cut | Stands |
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back | Stands |
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed | Stands |
+| [erasing-in-a-plain-build.md](erasing-in-a-plain-build.md) | A build without `runtime/secret` wipes its own stack, which leaves far fewer keys, and some | Stands |
 | [fewer-second-copies.md](fewer-second-copies.md) | Why a healthy fleet sent a twelfth of its entries twice, and what a hostile relay gains now that it does not | Stands |
 | [fifth-of-the-fleet.md](fifth-of-the-fleet.md) | The linger, relays on the servers' machines, and 40,000 idle emitters, on real machines | Record |
 | [figures-with-agreement.md](figures-with-agreement.md) | `peak.json` and `own-emitters.json`, beside older commits | Record |

@@ -143,6 +143,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [clock-ahead-puts-off-expiry.md](clock-ahead-puts-off-expiry.md) | Four clocks that were ahead put off a life's expiry |
 | [clock-ahead-stops-moves.md](clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
 | [clock-hides-a-copy.md](clock-hides-a-copy.md) | A clock that was put back hides a log's copy |
+| [clock-leap-slows-saves.md](clock-leap-slows-saves.md) | A leap of the clock by decades slows every save until a restart |
 | [cluster-file-fills.md](cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
 | [collapse-outlasts-fault.md](collapse-outlasts-fault.md) | A collapse of writes could outlast its cause |
 | [command-ignores-a-signal.md](command-ignores-a-signal.md) | A command that was stuck did not end on a signal |
@@ -247,6 +248,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [fork-at-higher-numbers-cleared-the-way.md](fork-at-higher-numbers-cleared-the-way.md) | A fork at higher numbers made an insertion of the host's next epoch, and a thief's was valid |
 | [fork-at-higher-numbers-made-a-gap.md](fork-at-higher-numbers-made-a-gap.md) | A thief's batch at higher numbers made a gap of what all servers held |
 | [four-clocks-date-a-repair.md](four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
+| [four-stuck-servers-page-nobody.md](four-stuck-servers-page-nobody.md) | Four servers that can fetch nothing page nobody |
 | [freeze-uses-up-the-timeout.md](freeze-uses-up-the-timeout.md) | A freeze used up the `--timeout` of standard input |
 | [frozen-host-before-the-switch.md](frozen-host-before-the-switch.md) | Before the switch to agreement, a frozen host could count stale receipts |
 | [frozen-host-counts-stale-receipts.md](frozen-host-counts-stale-receipts.md) | A host that is frozen with its clocks can count stale receipts |
@@ -280,6 +282,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted was reported as expired |
 | [hidden-entries-are-not-repaired.md](hidden-entries-are-not-repaired.md) | New disks could lose entries whose hold had reached only servers that were away |
 | [hidden-twin-hides-the-holder.md](hidden-twin-hides-the-holder.md) | A twin's purge that only hides keeps hiding the holder |
+| [hold-after-a-purge-is-called-a-loss.md](hold-after-a-purge-is-called-a-loss.md) | A hold after a purge makes all ten servers report saved entries as lost |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
 | [hold-on-a-misspelt-registrars-host.md](hold-on-a-misspelt-registrars-host.md) | A misspelt hold on a registrar's host succeeded, and kept nothing |
 | [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that had reached only three servers protected nothing |
@@ -504,6 +507,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [panic-on-too-few-receipts.md](panic-on-too-few-receipts.md) | The emitter would have panicked if two counts of the same receipts differed |
 | [parse-changes-what-an-entry-says.md](parse-changes-what-an-entry-says.md) | `--parse` called a success a failure, hid the text that was found, and hung on one line |
 | [passing-read-error.md](passing-read-error.md) | One passing EIO deletes a sound file |
+| [passphrase-leaves-a-linked-key-clear.md](passphrase-leaves-a-linked-key-clear.md) | `passphrase` leaves the key in the clear if its file is a link |
+| [passphrase-that-nobody-can-type.md](passphrase-that-nobody-can-type.md) | A passphrase file can set a passphrase that nobody can type |
 | [pattern-brackets.md](pattern-brackets.md) | Brackets in a pattern did not mean what they mean in the shell |
 | [pattern-reorders-lines.md](pattern-reorders-lines.md) | Under a pattern, a rotation reordered one writer's lines |
 | [pattern-splits-a-line.md](pattern-splits-a-line.md) | Under a pattern, a rotation split a line in two |
@@ -560,6 +565,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [rebuild-with-an-age-cannot-resume.md](rebuild-with-an-age-cannot-resume.md) | `rebuild --all --since 1d` could not be resumed by the same command |
 | [recall-forgets-a-renewal.md](recall-forgets-a-renewal.md) | A restored authority took a renewal back |
 | [recall-of-a-cut-file.md](recall-of-a-cut-file.md) | A file of enrollments that was cut short was recalled as if it were whole |
+| [recalled-host-cannot-be-renewed.md](recalled-host-cannot-be-renewed.md) | A restored authority cannot renew a host that was once revoked |
 | [receipts-for-an-unsigned-copy.md](receipts-for-an-unsigned-copy.md) | A host counted receipts for a copy of its batch with a spoiled signature |
 | [receipts-listed-and-not-supplied.md](receipts-listed-and-not-supplied.md) | Receipts that were listed and not supplied passed for none |
 | [refill-after-a-boot.md](refill-after-a-boot.md) | A refill fills the local disk while its segments are being verified |
@@ -632,7 +638,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [restore-not-noticed.md](restore-not-noticed.md) | Two kinds of restore were not noticed |
 | [restore-revokes-an-old-key-of-a-registrar.md](restore-revokes-an-old-key-of-a-registrar.md) | A restored authority revoked the wrong key of a stolen registrar |
 | [restored-authority-revokes.md](restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
+| [restored-host-goes-on.md](restored-host-goes-on.md) | A restored host goes on, and its stream is damaged for good |
 | [restored-journal-beside-its-backup.md](restored-journal-beside-its-backup.md) | The new records of a journal that was restored beside its backup were skipped |
+| [restoring-old-keys-destroys-the-new.md](restoring-old-keys-destroys-the-new.md) | Obeying "restore its old keys" destroys the new keys, and ends the alarm |
 | [result-overwrites-the-entries.md](result-overwrites-the-entries.md) | A report could overwrite the entries or the evidence |
 | [result-overwrites-the-warnings.md](result-overwrites-the-warnings.md) | A report could replace the warnings |
 | [result-overwrites-through-a-link.md](result-overwrites-through-a-link.md) | The evidence could replace a report that was named by a link or a descriptor |
@@ -766,6 +774,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [starts-on-a-full-spool.md](starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
 | [starved-emitter-passes-its-memory.md](starved-emitter-passes-its-memory.md) | An emitter that worked flat out could pass its 64 MB |
 | [starved-rebuild-passes-its-memory.md](starved-rebuild-passes-its-memory.md) | A rebuild on a loaded machine could pass its 1 GiB |
+| [status-misses-servers-that-refuse-reads.md](status-misses-servers-that-refuse-reads.md) | Nothing shows that servers refuse all reads |
 | [steady-input-refused-after-an-outage.md](steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
 | [steady-load-is-close-to-its-limit.md](steady-load-is-close-to-its-limit.md) | The test of the scale model's steady load judged one second's chance |
 | [stolen-trickles-fill-the-backlog.md](stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |

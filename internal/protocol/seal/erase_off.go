@@ -2,9 +2,9 @@
 
 package seal
 
-// Erases is false: without GOEXPERIMENT=runtimesecret, copies of erased keys
-// can stay in dead stack frames and freed memory.
+// Erases is false: without GOEXPERIMENT=runtimesecret, a copy of an erased key can stay in the registers, in what
+// a signal has saved of those, and in a stack that the collector has moved.
 const Erases = false
 
-// Erasing runs f.
-func Erasing(f func()) { f() }
+// Erasing runs f, and then wipes the stack that it has used.
+func Erasing(f func()) { onWipedStack(f) }

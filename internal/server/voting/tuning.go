@@ -38,6 +38,8 @@ const (
 	linkPatience    = 5 * time.Second // for a handshake, a frame or an answer
 	// leastLeap is the least by which the wall clock must outrun the other for that to count.
 	leastLeap = time.Second
+	// longestLeap ends every echo and every wait. A count has room for only 18 years, so more is not counted.
+	longestLeap = time.Minute
 
 	// An utterance of fewer than worthOwnPacket echoes waits for at most longestHold to share a packet.
 	worthOwnPacket = 1024

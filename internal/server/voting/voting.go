@@ -167,13 +167,18 @@ type clock struct {
 
 func (c *clock) now() time.Duration {
 	now := time.Now()
-	passed := now.Sub(c.lastRead)
-	if byWallClock := now.Round(0).Sub(c.lastRead.Round(0)); byWallClock > passed+leastLeap {
-		passed = byWallClock
-	}
+	c.elapsed += withLeap(now.Sub(c.lastRead), now.Round(0).Sub(c.lastRead.Round(0)))
 	c.lastRead = now
-	c.elapsed += passed
 	return c.elapsed
+}
+
+// withLeap returns the time that counts, given what has passed by the monotonic clock and by the wall clock.
+func withLeap(monotonic, byWallClock time.Duration) time.Duration {
+	leap := byWallClock - monotonic
+	if leap <= leastLeap {
+		return monotonic
+	}
+	return monotonic + min(leap, longestLeap)
 }
 
 // sleep waits for d, or until it is woken, and reports whether ctx is still alive.
