@@ -64,6 +64,9 @@ func (a *Authority) PlanCuts(answers *expiry.Answers, age Age, now time.Time) (*
 	if err := a.applySightings(plan, answers.Sighted, age, now); err != nil {
 		return nil, err
 	}
+	if err := plan.KeepUndatedEnds(a.sightings); err != nil {
+		return nil, err
+	}
 	sealed, err := a.SealedHolds()
 	if err != nil {
 		return nil, err

@@ -113,3 +113,8 @@ func (s *Server) CountWaiting() int { return len(s.waitingForRoom()) }
 func (s *Server) IsWaitingFor(caller net.Addr) bool {
 	return slices.ContainsFunc(s.waitingForRoom(), func(c *admittedConn) bool { return c.conn.RemoteAddr().String() == caller.String() })
 }
+
+// CountOverdue does at once what the server does from time to time for its metric.
+func (s *Server) CountOverdue() (int64, error) {
+	return s.countOverdue(func(budget.Work) error { return nil })
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -52,5 +53,37 @@ func TestARunningServerWritesItsDeletedOrdersAgain(t *testing.T) {
 			t.Errorf("after a restart the server has %d sealed holds (%v)", len(holds), err)
 		}
 		d.expectDeniedAt(0, thief)
+	})
+}
+
+// Promise 46. Whoever is told that a server has a hold goes on to publish cuts.
+func TestAServerDoesNotConfirmAClusterFileThatACrashWouldUndo(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		b.ready(all...)
+		held := b.Cluster.Successor()
+		held.Holds = []trust.Hold{{Name: "case", Hosts: "web-*"}}
+		if err := held.Sign(b.Authority); err != nil {
+			t.Fatal(err)
+		}
+		client := b.asInvestigator("*")
+		hand := func() error { return client.Hand(t.Context(), 0, &wire.ClusterFile{File: held.Marshal()}) }
+
+		disk := b.machine.Disk().(*faultfs.FS)
+		disk.SetCapacity(0)
+		for range 2 {
+			if err := hand(); err == nil || b.servers[0].Cluster().Version != held.Version {
+				t.Fatalf("a full server obeys version %d, and answers %v", b.servers[0].Cluster().Version, err)
+			}
+		}
+		disk.SetCapacity(1 << 40)
+		if err := hand(); err != nil {
+			t.Fatal(err)
+		}
+		b.stop(all...)
+		b.start(0)
+		if version := b.servers[0].Cluster().Version; version != held.Version {
+			t.Errorf("after a restart it has version %d", version)
+		}
 	})
 }

@@ -38,6 +38,9 @@ func (r *response) takeClusterFile(m *wire.ClusterFile) error {
 	if !inForce.Includes(sha256.Sum256(m.File)) {
 		return refusef(wire.CodeInvalid, "that file is of another branch than version %d, which is in force here", inForce.Version)
 	}
+	if err := s.orders.KeepClusterFile(); err != nil {
+		return refusef(wire.CodeLater, "obeys version %d, but a crash would undo that, since it cannot be kept on the disk: make room, and publish again", inForce.Version)
+	}
 	return nil
 }
 

@@ -47,7 +47,7 @@ func (s *Server) restAfterCount() bool {
 func (s *Server) countOverdue(pay func(budget.Work) error) (count int64, err error) {
 	cluster, now := s.Cluster(), s.config.Now()
 	date := now.Add(-cluster.Retention() - overdueAfter)
-	q := &inquiry{server: s, cluster: cluster, date: date, now: now, charge: pay}
+	q := &inquiry{server: s, cluster: cluster, date: date, now: now, charge: pay, aroundHolds: sightingsApart}
 	for _, id := range s.store.KeptStreams() {
 		last := uint64(s.store.Cut(id).FirstKept()) + overdueEpochs
 		walk, err := q.walk(id, uint32(min(last, math.MaxUint32)))

@@ -131,6 +131,8 @@ type inquiry struct {
 	cluster   *trust.Cluster
 	date, now time.Time
 	charge    func(budget.Work) error
+	// aroundHolds is how much before and after a hold's period counts as held too.
+	aroundHolds time.Duration
 }
 
 // canJudge reports whether the server has a say about a life.
@@ -222,6 +224,7 @@ func (q *inquiry) walk(id chain.Stream, last uint32) (*expiry.Walk, error) {
 	files := q.server.store
 	cut := files.Cut(id)
 	walk := expiry.NewWalk(q.cluster, id, cut, q.date, q.now)
+	walk.WidenHolds(q.aroundHolds)
 	if err := q.charge(price.LookUp); err != nil {
 		return nil, err
 	}

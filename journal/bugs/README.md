@@ -254,6 +254,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [frozen-host-counts-stale-receipts.md](frozen-host-counts-stale-receipts.md) | A host that is frozen with its clocks can count stale receipts |
 | [full-disk-cannot-move.md](full-disk-cannot-move.md) | A server's disk without a free byte cannot free itself by moves |
 | [full-disk-under-the-keys.md](full-disk-under-the-keys.md) | A full disk under the keys ended a running emitter |
+| [full-disks-forget-a-published-hold.md](full-disks-forget-a-published-hold.md) | `publish` confirms a hold that full disks have not kept |
 | [full-margin-over-held-entries.md](full-margin-over-held-entries.md) | The margin was full over held entries that only four servers had |
 | [full-margin-over-lost-entries.md](full-margin-over-lost-entries.md) | `status --wait` gave the full margin over saved entries that were lost |
 | [full-quota-ends-a-server.md](full-quota-ends-a-server.md) | A full quota stops a server, and it does not start again |
@@ -283,6 +284,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hidden-entries-are-not-repaired.md](hidden-entries-are-not-repaired.md) | New disks could lose entries whose hold had reached only servers that were away |
 | [hidden-twin-hides-the-holder.md](hidden-twin-hides-the-holder.md) | A twin's purge that only hides keeps hiding the holder |
 | [hold-after-a-purge-is-called-a-loss.md](hold-after-a-purge-is-called-a-loss.md) | A hold after a purge makes all ten servers report saved entries as lost |
+| [hold-keeps-expiry-overdue.md](hold-keeps-expiry-overdue.md) | A hold with `--since` keeps the alert for overdue expiry on |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
 | [hold-on-a-misspelt-registrars-host.md](hold-on-a-misspelt-registrars-host.md) | A misspelt hold on a registrar's host succeeded, and kept nothing |
 | [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that had reached only three servers protected nothing |
@@ -868,6 +870,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [watch-misses-a-stop-on-three-holders.md](watch-misses-a-stop-on-three-holders.md) | The watcher showed a stopped host as `running` while only three honest holders answered |
 | [watch-told-one-restart-too-many.md](watch-told-one-restart-too-many.md) | `watch` told of two restarts for one |
 | [watchers-key-takes-an-investigators-places.md](watchers-key-takes-an-investigators-places.md) | A watcher's key had an investigator's places at a server |
+| [whole-cut-makes-a-cut-off-host-intact.md](whole-cut-makes-a-cut-off-host-intact.md) | A whole cut turns a cut-off host's recent window from open into intact |
 | [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turned a killed host's later windows from open into intact |
 | [whole-rebuild-misses-held-entries.md](whole-rebuild-misses-held-entries.md) | A whole rebuild called held entries deleted, and a narrower one returned them |
 | [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |

@@ -41,7 +41,8 @@ If the file sealed-holds lies beside the cluster file, its quiet holds are hande
 to the servers too. A hold of either kind is in force once seven have it.
 
 The exit code is 0 if all ten have this very file, 3 if only some do, and 1 if none
-does. A server that has a later version, or is on another branch, does not count.
+does. A server that has a later version, is on another branch, or cannot write the
+file to its disk, does not count.
 It is also 3 if only seven to nine confirm the sealed holds, which are then in
 force, or if a purge waits because the servers lack the newest sealed-holds.
 It is 4 if a new revocation names a registrar's host, or a life of one, that has
@@ -196,7 +197,7 @@ func reportPublished(cmd *cobra.Command, given *trust.Cluster, answers []answer)
 			"and erase it if the servers that have the hold are lost or lie: publish none, and delete their files.")
 	}
 	if len(lacking) == len(answers) {
-		return errors.New("no server has taken the cluster file")
+		return errors.New("no server has taken the cluster file onto its disk")
 	}
 
 	who := fmt.Sprintf("servers %s lack", strings.Join(lacking, ", "))

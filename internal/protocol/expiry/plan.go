@@ -34,6 +34,9 @@ type Plan struct {
 	QuietlyHeld []chain.Stream
 	// Spared has the cuts that the servers would make of the latter.
 	Spared []trust.Cut
+
+	// beforeWhole has the next highest cut of each life that the servers would cut whole.
+	beforeWhole map[chain.Stream]trust.Cut
 }
 
 // NewPlan judges answers by the authority's own cluster file and clock.
@@ -52,7 +55,7 @@ func NewPlan(cluster *trust.Cluster, answers *Answers, now time.Time) (*Plan, er
 }
 
 func countAnswers(cluster *trust.Cluster, date time.Time, answers *Answers) *Plan {
-	plan := &Plan{Cluster: cluster, Date: date}
+	plan := &Plan{Cluster: cluster, Date: date, beforeWhole: map[chain.Stream]trust.Cut{}}
 	tally := NewTally(cluster, date, answers.Moment)
 	endedHolds := EndedHolds(cluster, date)
 	for i := range answers.Signed {
@@ -81,6 +84,9 @@ func countAnswers(cluster *trust.Cluster, date time.Time, answers *Answers) *Pla
 		}
 		if cut.Epoch == highest[life].Epoch {
 			continue // the same cut is agreed without passing over anything
+		}
+		if lower, isAgreed := highest[life]; isAgreed && cut.Epoch == trust.WholeLife {
+			plan.beforeWhole[life] = lower
 		}
 		highest[life] = cut
 	}

@@ -289,3 +289,38 @@ func FuzzCuts(f *testing.F) {
 		}
 	})
 }
+
+// Promise 19. The host may have been cut off, and have sealed entries until the day on which it was revoked.
+func TestALifeIsCutWholeOnlyIfItIsShownToHaveBeenOverByTheDate(t *testing.T) {
+	w := fixture.New()
+	whole := func(ending trust.Ending) expiry.Consent {
+		consent := consentAt(trust.WholeLife)
+		consent.Checkpoint = ending.AsCheckpoint()
+		return consent
+	}
+	killed, stopped := whole(trust.EndIsOld), whole(trust.EndIsStop)
+	for name, c := range map[string]struct {
+		consents []expiry.Consent
+		sighting *expiry.Sighting
+		want     uint32
+	}{
+		"revoked in time":        {[]expiry.Consent{consentAt(5), killed}, seenAt(trust.WholeLife, date), trust.WholeLife},
+		"stopped cleanly":        {[]expiry.Consent{consentAt(5), stopped}, seenAt(5, date), trust.WholeLife},
+		"revoked later":          {[]expiry.Consent{consentAt(5), killed}, seenAt(trust.WholeLife, date.Add(time.Second)), 5},
+		"not yet revoked":        {[]expiry.Consent{consentAt(5), killed}, seenAt(5, date), 5},
+		"sighted without a date": {[]expiry.Consent{consentAt(5), killed}, seenAt(trust.WholeLife, expiry.Undated), 5},
+		"only its last is left":  {[]expiry.Consent{killed}, seenAt(5, date), 0},
+	} {
+		plan := planOf(t, w, answersOf(w, 7, c.consents...))
+		if err := plan.KeepUndatedEnds(func(yield func(*expiry.Sighting, error) bool) { yield(c.sighting, nil) }); err != nil {
+			t.Fatal(err)
+		}
+		var got uint32
+		for _, cut := range plan.Cuts {
+			got = cut.Epoch
+		}
+		if got != c.want {
+			t.Errorf("%s: it is cut at epoch %d", name, got)
+		}
+	}
+}

@@ -192,6 +192,19 @@ func NewWalk(cluster *trust.Cluster, stream chain.Stream, cut *trust.Cut, date, 
 	return w
 }
 
+// WidenHolds has each hold's period begin earlier and end later. It comes before the first step.
+func (w *Walk) WidenHolds(by time.Duration) {
+	for i := range w.holds {
+		hold := &w.holds[i]
+		if !hold.Since.IsZero() {
+			hold.Since = hold.Since.Add(-by)
+		}
+		if !hold.Until.IsZero() {
+			hold.Until = hold.Until.Add(by)
+		}
+	}
+}
+
 // StopAtHold ends a walk before its first step, because something below the life's cut is on hold.
 func (w *Walk) StopAtHold() { w.isOver, w.reach.Stop = true, AtHold }
 

@@ -56,6 +56,14 @@ func (k *Keeper) Adopt(cluster *trust.Cluster) {
 	k.server.AfterNewCluster(cluster)
 }
 
+// KeepClusterFile fails unless the file that is in force would outlast a crash. A full server obeys a file that
+// it cannot write, since a purge is how it gets room. But nobody may then be told that it has a hold or a revocation.
+func (k *Keeper) KeepClusterFile() error {
+	k.adopting.Lock()
+	defer k.adopting.Unlock()
+	return k.clusterFile.Restore()
+}
+
 // branches are the cluster files that the server has refused. It keeps them, since their revocations count
 // too (R34), and no peer would show them again. Those that a join has included are passed over at the next start.
 type branches []*trust.Cluster
