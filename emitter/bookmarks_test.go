@@ -54,3 +54,32 @@ func TestAnAuditAndAShortWindowFindALogThatWasRewritten(t *testing.T) {
 		})
 	}
 }
+
+// Promises 24 and 80. A rotated file is at rest during one run, so the epochs just before the last start have no bookmark of it.
+func TestAWindowThatCannotCompareALogSaysSo(t *testing.T) {
+	runOnFakeClock(t, "rewritten", func(t *testing.T) {
+		w := up(t, "a")
+		run := func(marks ...chain.Bookmark) {
+			e := w.open(w.config("a"))
+			for _, mark := range marks {
+				at := &batching.Move{Source: spool.Source{Name: "log", Position: []byte{1}}, Bookmark: mark}
+				check(t, (*batching.Host)(e.Hosts()[0]).Move(at, 0))
+			}
+			w.save(e.Hosts()[0], nil)
+			time.Sleep(90 * time.Second)
+			check(t, e.Close(w.ctx))
+		}
+		began := time.Now()
+		run(chain.Bookmark{File: 1, Lines: 5, Digest: 1})
+		run()
+		stopped := time.Now()
+		run(chain.Bookmark{File: 1, Lines: 5, Digest: 2, Resumed: "follow app.log"})
+
+		for since, want := range map[time.Time]rebuild.Cause{began: "", stopped: "unchecked"} {
+			found := slices.DeleteFunc(w.window(since, time.Time{}).Findings, func(f rebuild.Finding) bool { return f.Source != "follow app.log" })
+			if len(found) != 1 || found[0].Trouble != rebuild.SourceCut || found[0].Cause != want {
+				t.Errorf("from %v on, the findings are %+v", since.Sub(began), found)
+			}
+		}
+	})
+}

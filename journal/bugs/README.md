@@ -876,6 +876,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
 | [wider-purge-after-a-missed-clearance.md](wider-purge-after-a-missed-clearance.md) | A wider purge after a missed clearance unsettles the servers that have erased |
 | [window-begins-in-what-is-unsaved.md](window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
+| [window-misses-a-rewritten-log.md](window-misses-a-rewritten-log.md) | A search, a window and `tail` miss a `cut` that the whole rebuild has |
 | [window-without-room.md](window-without-room.md) | A window in which every entry was refused was intact |
 | [wiped-line-passes-for-padding.md](wiped-line-passes-for-padding.md) | A line that is overwritten with NULs passes for padding |
 | [withheld-entries-leave-a-window-intact.md](withheld-entries-leave-a-window-intact.md) | Entries that a dated grant withheld left their window `intact` or `absent` |

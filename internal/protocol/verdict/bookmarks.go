@@ -10,6 +10,8 @@ import (
 
 const sayRewritten = "a followed file was rewritten while the emitter was down, and was read on from its old position: its new lines before that are missing here"
 
+const sayUncompared = "a followed file may have been rewritten while the emitter was down: what had been read of it was sealed before this period, so ask for an earlier start, or run 'audit'"
+
 // bookmarksAlwaysKept is of how many files, those that were read last, a fold knows the bookmarks.
 const bookmarksAlwaysKept = 1 << 15
 
@@ -32,13 +34,16 @@ func (all *bookmarks) take(mark chain.Bookmark) (wasRewritten, isKnown bool) {
 	return mark.Resumed != "" && isKnown && last.lines == mark.Lines && last.digest != mark.Digest, isKnown
 }
 
-// takeBookmarks reports the followed files that were rewritten while the host was down (R38).
+// takeBookmarks reports the followed files that were rewritten while the host was down, or that the window cannot clear of that (R38).
 func (l *lifeFold) takeBookmarks(b *proof.Batch, isInside bool) {
 	for _, mark := range b.Contents.Notes.Later.Bookmarks {
 		wasRewritten, isKnown := l.bookmarks.take(mark)
 		hasReadAll := l.record.span.FromStart || l.record.firstEpoch <= l.cut.FirstKept()
 		if mark.Resumed != "" && isInside && !isKnown && !hasReadAll {
 			l.outcome.uncompared = TimeOf(b.MaxTime)
+			finding := l.findingFrom(Source, b.FirstSeq, sayUncompared)
+			finding.Source, finding.Trouble, finding.Cause = mark.Resumed, SourceCut, Unchecked
+			l.outcome.findings.addSource(finding)
 		}
 		if wasRewritten && isInside {
 			finding := l.findingFrom(Source, b.FirstSeq, sayRewritten)
