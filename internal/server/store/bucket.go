@@ -277,26 +277,6 @@ func (b *bucket) stat(ctx context.Context, name string, size int64) (objectInfo,
 	return objectInfo{}, remoteError(err)
 }
 
-func (b *bucket) put(ctx context.Context, name string, r io.Reader, size int64) error {
-	return b.upload(ctx, name, r, size, size)
-}
-
-// unknownSize has an upload go on until its reader ends.
-const unknownSize = -1
-
-func (b *bucket) upload(ctx context.Context, name string, r io.Reader, size, expectedSize int64) error {
-	ctx, cancel := context.WithTimeout(ctx, b.timeout*time.Duration(1+expectedSize/partSize))
-	defer cancel()
-	o := minio.PutObjectOptions{
-		PartSize:              uint64(max(partSize, expectedSize/9000)), // an object has at most 10,000 parts
-		NumThreads:            partsAtOnce,
-		ConcurrentStreamParts: true,
-		SendContentMd5:        true, // a bucket with Object Lock takes nothing without a checksum
-	}
-	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), r, size, o)
-	return remoteError(err)
-}
-
 // endUpload drops the parts of an upload that was cut off, and leaves a finished object alone.
 func (b *bucket) endUpload(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)

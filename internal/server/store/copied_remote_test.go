@@ -21,8 +21,12 @@ func TestTheObjectOfDamagedIndexesOutlastsTheirMend(t *testing.T) {
 
 	s = open(t, dir, remote.options())
 	look(t, s)
-	must(t, errors.Join(s.checkObjects(), s.settleObjects()))
-	must(t, errors.Join(s.mergeSegments(), s.removeUnwanted(), s.settleObjects()))
+	remote.state.Store(unreadable)
+	if err := errors.Join(s.checkObjects(), s.settleObjects(), s.mergeSegments()); !errors.Is(err, ErrRemote) {
+		t.Error("an object that cannot be read gives", err)
+	}
+	remote.state.Store(up)
+	must(t, s.removeUnwanted())
 	if !s.MayHoldMore() {
 		t.Error("the store vouches for its streams before it has read the object")
 	}
@@ -31,6 +35,40 @@ func TestTheObjectOfDamagedIndexesOutlastsTheirMend(t *testing.T) {
 		t.Error("the store still waits")
 	}
 	m.check(t, s)
+}
+
+func TestIndexesWithoutTheirEndKeepNoStoreWaitingForAMend(t *testing.T) {
+	t.Parallel()
+	remote := startS3(t)
+	lastByte := func(size int) int { return size - 1 }
+	for _, damage := range []string{"at-a-stop", "while-running", "object-too", "object-away"} {
+		dir, options := t.TempDir(), remote.options()
+		options.Remote.URL += "-" + damage
+		s := open(t, dir, options)
+		m := history(t, s, newHost(0))
+		must(t, s.moveSegments())
+		indexes, object := s.path(s.view.Load().segments[0]), remote.segments("server-" + damage)[0]
+		flip(t, indexes, lastByte)
+		switch damage {
+		case "object-too":
+			flip(t, object, lastByte)
+		case "object-away":
+			must(t, os.Rename(object, object+".away"))
+		}
+		if damage != "while-running" {
+			must(t, s.Close())
+			s = open(t, dir, options)
+		}
+		look(t, s)
+		if must(t, errors.Join(s.checkObjects(), s.settleObjects())); s.MayHoldMore() {
+			t.Errorf("%s: the store still waits", damage)
+		}
+		if damage == "object-away" {
+			must(t, errors.Join(os.Rename(object+".away", object), s.checkObjects(), s.settleObjects()))
+		}
+		look(t, s)
+		m.check(t, s)
+	}
 }
 
 func TestAStoreMayHoldMoreUntilItHasListedItsBucketAndReadTheStrays(t *testing.T) {

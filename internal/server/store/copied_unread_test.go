@@ -191,7 +191,7 @@ func TestAKeptFileThatCannotBeReadKeepsNoStoreWaiting(t *testing.T) {
 		dir := t.TempDir()
 		s, disk := giveUp(t, dir, kind, newHost(0).epochs(10, 5))
 		must(t, s.Close())
-		for _, files := range []durable.FS{disk, frozenDisk{disk}} {
+		for _, files := range []durable.FS{disk, freeze(disk, 0)} {
 			s = open(t, dir, Options{FS: files})
 			eventually(t, "the store waits no longer", func() bool { return !s.HasUnfinishedCopies() })
 			must(t, s.Close())

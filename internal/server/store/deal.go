@@ -104,7 +104,7 @@ type diskPlace struct {
 	disk  *dataDisk
 }
 
-func (p diskPlace) put(f *file, from io.Reader, size int64, _ bool) error {
+func (p diskPlace) put(f *file, from io.Reader, size int64) error {
 	return p.disk.Put(f.object(), from, size)
 }
 

@@ -13,7 +13,7 @@ import (
 
 // settleObjects runs when the objects have changed, and now and then.
 func (s *Store) settleObjects() error {
-	return errors.Join(s.forgetRepaired(), s.importer.settleStrays(), s.rereadDamagedObjects())
+	return errors.Join(s.importer.indexCutShort(), s.forgetRepaired(), s.importer.settleStrays(), s.rereadDamagedObjects())
 }
 
 // forgetRepaired puts an empty segment in the place of each whose object is missing, once nothing of it is awaited.

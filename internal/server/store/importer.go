@@ -16,7 +16,7 @@ import (
 //
 //   - one that the disk has failed to read, or that a start has found replaced (importer_kept.go, importer_leftovers.go);
 //   - one that is still being copied in (importer_copies.go);
-//   - an object without indexes, which is a stray (importer_strays.go).
+//   - an object without indexes, which is a stray (importer_strays.go), or without all of them (importer_cut_short.go).
 //
 // It has one invariant for all of them. Such a file is removed only after a pass over all of it has found nothing
 // lacking, while neither the file nor the store has changed. Until it has been read once, the store denies nothing.
@@ -32,6 +32,8 @@ type importer struct {
 
 	leftovers []*file // only the start and compareLeftovers use them
 
+	cutShort sync.Map // from the segments whose indexes have lost their end, to whether their object may be there
+
 	unreadStrays unreadStrays
 	straysTried  map[strayCopy]time.Duration // when settleStrays, which alone uses it, has last tried each
 }
@@ -43,7 +45,7 @@ func newImporter(s *Store) *importer {
 // MayHoldMore reports whether a file or an object may have records that the store has yet to read. They may be of any stream.
 func (s *Store) MayHoldMore() bool {
 	u := &s.importer.unreadStrays
-	return s.HasUnfinishedCopies() || countOf(&u.cutShort) > 0 || u.onDisks.Load() || u.inBucket.Load()
+	return s.HasUnfinishedCopies() || s.importer.hasUnreadObjects() || u.onDisks.Load() || u.inBucket.Load()
 }
 
 // HasUnfinishedCopies reports whether a file may have records that the store has yet to read. They may be of any stream.
@@ -157,18 +159,42 @@ func lacksRoom(err error) bool {
 	return errors.Is(err, ErrFull) || errors.Is(err, errAwaitsMoves) || durable.IsFull(err) || durable.IsShortage(err)
 }
 
-// unlistedPieces leaves out those of one epoch's pieces that the view's indexes list just as they are.
+// unlistedPieces leaves out those of one epoch's sorted pieces that the view's indexes show to be held.
 // That is nearly all, and their blocks need not be read at each attempt.
+//
+// A merge joins runs and divides them anew. But a hash commits to all batches before it. So where held pieces
+// lead back from some hash without a gap, they have the same batches as any others that lead back from it.
 func (i *importer) unlistedPieces(name chain.Stream, pieces []piece) ([]piece, error) {
-	listed := map[chain.Span]bool{}
+	var held []piece
 	err := i.store.walk(name, chain.Only(pieces[0].Epoch), func(parts []part, left *chain.Range) error {
-		held, err := i.store.untidyPieces(name, parts, *left)
-		for _, p := range held {
-			listed[p.Span] = true
-		}
+		more, err := i.store.untidyPieces(name, parts, *left)
+		held = append(held, more...)
 		return err
 	})
-	return slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool { return listed[p.Span] }), err
+	heldFrom := map[chain.Hash]uint32{} // for a hash, the index from which all that leads to it is held
+	note := func(hash chain.Hash, from uint32) {
+		if known, isKnown := heldFrom[hash]; !isKnown || from < known {
+			heldFrom[hash] = from
+		}
+	}
+	for _, p := range held {
+		note(p.Span.Tip, p.Span.Indexes.First)
+		if from, isLinked := heldFrom[p.Span.Prev]; isLinked {
+			note(p.Span.Tip, from)
+		}
+	}
+
+	var unlisted []piece
+	for _, p := range slices.Backward(pieces) {
+		from, isTipHeld := heldFrom[p.Span.Tip]
+		if !isTipHeld || from > p.Span.Indexes.First {
+			unlisted = append(unlisted, p)
+		} else if from < p.Span.Indexes.First {
+			note(p.Span.Prev, from)
+		}
+	}
+	slices.Reverse(unlisted)
+	return unlisted, err
 }
 
 // lackingPieces returns those of one epoch's pieces of which the view lacks some record. It goes by
@@ -196,7 +222,7 @@ func (i *importer) lackingPieces(name chain.Stream, pieces []piece) (lacking []p
 	})
 	for _, p := range pieces {
 		hash, isHeld := p.Span.Tip, true
-		for index := p.Span.Indexes.First; index <= p.Span.Indexes.Last && isHeld; index++ {
+		for index := uint64(p.Span.Indexes.First); index <= uint64(p.Span.Indexes.Last) && isHeld; index++ {
 			hash, isHeld = before[hash]
 		}
 		if !isHeld {

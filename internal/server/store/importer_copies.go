@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // A log or a segment that is still being copied into the data folder looks like a damaged one, or like a short log.
@@ -121,14 +122,15 @@ func (i *importer) awaitIfCopied(f *file, found durable.Info) {
 	}
 }
 
-// awaitsItsIndexes reports whether the indexes of a moved segment are being copied in. A mend would leave them nowhere to arrive.
+// awaitsItsIndexes reports whether the indexes of a moved segment are being copied in, or are to be made again.
+// A mend would leave them nowhere to arrive.
 func (i *importer) awaitsItsIndexes(f *file) bool {
 	if !f.isMoved() || !f.hasDamagedIndexes() {
 		return false
 	}
 	i.awaitIfCopied(f, i.store.look(f))
 	_, isAwaited := i.awaitedFiles.Load(i.store.path(f))
-	return isAwaited
+	return isAwaited || i.hasUnreadObject(f)
 }
 
 // takeInEndedCopies is for the segments of the view. Unlike a mend, it needs no room.
@@ -143,37 +145,6 @@ func (i *importer) takeInEndedCopies() (failure error) {
 	return failure
 }
 
-// awaitObjectsIndexes is for a file of indexes that has just been found without its end. Its object says what it has lost.
-func (i *importer) awaitObjectsIndexes(f *file) {
-	if f.onDisk && f.failedReads.Load() == 0 {
-		i.awaitReading(f)
-	}
-	if f.remote && f.failedReads.Load() == 0 && !i.store.IsReadOnly() {
-		i.unreadStrays.cutShort.Store(f, true)
-	}
-}
-
-// indexAgainIfCutShort makes the indexes of a dropped segment from its object on a disk. If that fails, the mend is left.
-func (i *importer) indexAgainIfCutShort(f *file) {
-	s := i.store
-	for _, d := range s.disks.all {
-		if !f.onDisk || !d.Has(f.object()) || s.view.Load().overlaps(f) {
-			continue
-		}
-		stray, _ := parseName(filepath.Base(s.path(f)))
-		isWhole, err := s.hasTrailer(stray, s.look(f).Size)
-		s.handles.drop(stray)
-		if isWhole || err != nil || stray.failedReads.Load() > 0 {
-			return
-		}
-		stray.RemoteSize = d.Object(f.object()).Size
-		stray.disk.Store(d)
-		if err := unlessAway(i.indexStray(stray)); err != nil {
-			s.opts.Logger.Warn("cannot make a file of indexes again from its object", "file", f.stem(), "error", err)
-		}
-	}
-}
-
 // takeInAgain forgets what is known of f, and lists it anew, as if it had been taken away and put back.
 func (i *importer) takeInAgain(f *file) error {
 	s := i.store
@@ -186,20 +157,26 @@ func (i *importer) takeInAgain(f *file) error {
 	if !f.gone.Load() || !f.retired.Load() {
 		return nil // other work has claimed it
 	}
-	i.indexAgainIfCutShort(f)
+	again, _ := parseName(filepath.Base(s.path(f)))
+	if s.hasPlaceFor(again) {
+		i.indexAgainIfOnDisk(f)
+	}
 
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
-	again, _ := parseName(filepath.Base(s.path(f)))
-	switch v := s.view.Load(); {
-	case v.hasID(f.id):
-	case !v.overlaps(again):
+	switch {
+	case s.view.Load().hasID(f.id):
+	case s.hasPlaceFor(again):
 		if err := s.takeIn(again); err != nil {
 			return err
+		}
+		if again.isMoved() && again.isBad(segment.UnknownMark) && again.failedReads.Load() == 0 {
+			i.cutShort.Store(again, true)
 		}
 	case !f.isMoved():
 		i.awaitReading(again) // another has taken its place, so checkCopies has it kept
 	}
 	i.awaitedFiles.CompareAndDelete(s.path(f), f)
+	i.cutShort.Delete(f)
 	return nil
 }

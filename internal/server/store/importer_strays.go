@@ -42,7 +42,8 @@ func copyOfStray(f *file) strayCopy {
 func (i *importer) settleStrays() (failure error) {
 	s := i.store
 	listing := s.newListing.Swap(nil)
-	strays := i.findAndReviewStrays(listing)
+	strays := i.findStrays(listing)
+	i.reviewStrays(strays, listing)
 	defer i.reviewStrays(strays, listing)
 	if err := i.skipLogsPast(strays); err != nil {
 		return err
@@ -63,7 +64,7 @@ func (i *importer) settleStrays() (failure error) {
 		if s.view.Load().hasID(f.id) {
 			continue // another copy of it has just been taken in
 		}
-		fitsIntoGap := !s.view.Load().overlaps(f)
+		fitsIntoGap := s.hasPlaceFor(f)
 		isEarly := !fitsIntoGap && !i.vouchesForAll()
 		if isEarly && !isAwaited {
 			continue
@@ -76,7 +77,7 @@ func (i *importer) settleStrays() (failure error) {
 		if !fitsIntoGap || errors.Is(err, frame.ErrDamaged) {
 			err = i.absorbStray(f, seen, isUnchanged)
 			i.unreadStrays.noteAttempt(seen, err)
-		} else if errors.Is(err, errNoObject) {
+		} else if errors.Is(err, errNoObject) || errors.Is(err, errNoIndex) {
 			i.unreadStrays.noteAttempt(seen, err)
 		}
 		if !lacksRoom(err) {
@@ -103,7 +104,7 @@ func (i *importer) skipLogsPast(strays []*file) error {
 		highest = max(highest, f.last)
 	}
 	logs := i.store.view.Load().logs
-	if highest < logs[len(logs)-1].first {
+	if highest < logs[len(logs)-1].first || i.store.IsReadOnly() {
 		return nil
 	}
 	return i.store.turnPast(highest)
@@ -151,7 +152,25 @@ func (i *importer) isSeenTo(f *file) bool {
 }
 
 // indexStray writes the indexes of an object that fits into a gap, and takes them in like a file that was put back.
+// A read-only store cannot absorb a damaged one, and so takes the indexes that are sound.
 func (i *importer) indexStray(f *file) error {
+	s := i.store
+	err := i.writeIndexes(f, s.eachIndexOfObject)
+	if errors.Is(err, frame.ErrDamaged) && s.IsReadOnly() {
+		err = i.writeIndexes(f, func(f *file, visit func(*segment.Index) error) (segment.Directory, error) {
+			_, err := s.eachSoundIndexOfObject(f, visit)
+			return segment.Directory{}, err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	s.mayHaveReturned.Store(true) // in case that the next step fails
+	return s.adopt(f)
+}
+
+// writeIndexes makes the file of an object's indexes, given a way to read them.
+func (i *importer) writeIndexes(f *file, eachIndex func(*file, func(*segment.Index) error) (segment.Directory, error)) error {
 	s := i.store
 	tmp := s.path(f) + tmpExt
 	out, err := s.fs.Open(tmp, durable.Create|durable.Direct)
@@ -159,18 +178,14 @@ func (i *importer) indexStray(f *file) error {
 		return err
 	}
 	w := segment.NewWriter(f.id, out, ioChunk, s.behindRewriting())
-	d, err := s.eachIndexOfObject(f, w.AddIndex)
+	d, err := eachIndex(f, w.AddIndex)
 	if err == nil {
 		err = w.Finish(d.Since, f.RemoteSize)
 	}
 	if err := errors.Join(err, w.Close()); err != nil {
 		return errors.Join(err, s.remove(tmp))
 	}
-	if err := s.fs.Rename(tmp, s.path(f)); err != nil {
-		return err
-	}
-	s.mayHaveReturned.Store(true) // in case that the next step fails
-	return s.adopt(f)
+	return s.fs.Rename(tmp, s.path(f))
 }
 
 // absorbStray appends what the store lacks of an object, and then removes that.

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -18,45 +17,15 @@ import (
 // unreadStrays says where there may be some.
 type unreadStrays struct {
 	onDisks, inBucket atomic.Bool
-	// cutShort has the remote segments whose indexes have lost their end. A mend makes their objects strays.
-	cutShort sync.Map
 	// read has the strays that are still there although they have been read. Only settleStrays uses it.
 	read map[strayCopy]bool
 }
 
 // expectStrays is for a start, which has looked at the disks and not at the bucket.
-// A read-only store can take no stray in, so it would wait for ever.
 func (i *importer) expectStrays() {
 	i.unreadStrays.read = map[strayCopy]bool{}
-	if !i.store.IsReadOnly() {
-		i.unreadStrays.inBucket.Store(i.store.bucket != nil)
-		i.findAndReviewStrays(nil)
-	}
-}
-
-// findAndReviewStrays is given the listing of the bucket, if there is a new one.
-func (i *importer) findAndReviewStrays(listing *bucketListing) []*file {
-	var handedOver []*file
-	for key := range i.unreadStrays.cutShort.Range {
-		if f := key.(*file); listing != nil && i.showsAsStray(f, listing) {
-			handedOver = append(handedOver, f)
-		}
-	}
-	strays := i.findStrays(listing)
-	i.reviewStrays(strays, listing)
-	for _, f := range handedOver {
-		i.unreadStrays.cutShort.Delete(f)
-	}
-	return strays
-}
-
-// showsAsStray reports whether a listing would show the object of a remote segment as a stray, unless new indexes cover it.
-func (i *importer) showsAsStray(f *file, listing *bucketListing) bool {
-	v := i.store.view.Load()
-	if v.has(f) || slices.Contains(listing.segments, f) {
-		return false
-	}
-	return v.hasID(f.id) || !i.isSeenTo(f)
+	i.unreadStrays.inBucket.Store(i.store.bucket != nil)
+	i.reviewStrays(i.findStrays(nil), nil)
 }
 
 // reviewStrays is given all the strays that were found with a listing.
@@ -102,7 +71,7 @@ func (u *unreadStrays) noteAttempt(seen strayCopy, err error) {
 func placeOfStray(f *file) strayCopy { return strayCopy{id: f.id, disk: f.disk.Load()} }
 
 // awaitStrays is for a start. Besides copies, it awaits the strays that go on where an older data folder ends:
-// they share log numbers with its files, and no segment covers them. They are few, and cannot be indexed where they lie.
+// they share log numbers with its files, and its segments do not cover them. They are few, and cannot be indexed where they lie.
 func (i *importer) awaitStrays() {
 	s := i.store
 	v := s.view.Load()
@@ -110,7 +79,7 @@ func (i *importer) awaitStrays() {
 		if i.awaitStrayIfCopied(f) || s.IsReadOnly() || !v.overlaps(f) {
 			continue
 		}
-		if !slices.ContainsFunc(v.segments, func(g *file) bool { return g.first <= f.first && f.last <= g.last }) {
+		if !v.covers(f) {
 			s.opts.Logger.Info("a file may have records that the store lacks, and is read before the server is ready", "file", f.stem())
 			i.hasAwaited.Store(true)
 			i.awaitedStrays.Store(placeOfStray(f), true)

@@ -229,7 +229,8 @@ func boundsOfEpochs(parts []part, wanted chain.Range) []boundedEpoch {
 	for i := range parts {
 		p := &parts[i]
 		for _, held := range p.Held(wanted) {
-			for epoch := held.First; epoch <= held.Last; epoch++ {
+			for offset := range held.Last - held.First + 1 { // the last may be the highest number that there is
+				epoch := held.First + offset
 				e := &all[epoch%uint32(len(all))]
 				if !e.isHeld {
 					*e = boundedEpoch{epoch: epoch, firstSeq: p.FirstSeq, minTime: p.MinTime, maxTime: p.MaxTime, isHeld: true}

@@ -46,6 +46,11 @@ func (s *Store) mendSegments(pace pacer) error {
 		} else if f.remote && !s.opts.manual && f.hurtFor() < remoteGrace {
 			continue
 		}
+		if s.importer.hasUnreadObject(f) {
+			if err := s.importer.readObjectOf(f); err != nil {
+				return err
+			}
+		}
 		if err := s.withClaim([]*file{f}, func() error { return s.merge([]*file{f}, pace) }); err != nil {
 			return err
 		}

@@ -20,8 +20,8 @@ import (
 
 // A place keeps objects. It is one of the disks, or the remote store.
 type place interface {
-	// put stores all that a reader gives as f's object. That is exactly size bytes, or else about as many at most.
-	put(f *file, from io.Reader, size int64, isExact bool) error
+	// put stores all that a reader gives as f's object. That is about size bytes at most.
+	put(f *file, from io.Reader, size int64) error
 	// version describes the object as it is now.
 	version(f *file) (version, error)
 	// readBack gives all of the object in order, past any cache. It gives less if that is too short.
@@ -152,7 +152,7 @@ func (m *move) copy(old *file) (err error) {
 func (m *move) sendCopy(old *file) error {
 	s, pace := m.store, m.store.paceOn(old.disk.Load())
 	m.f.RemoteSize = old.blockBytes()
-	if err := m.to.put(m.f, &sweepReader{in: s.sweepBlocks(old, pace)}, m.f.RemoteSize, true); err != nil {
+	if err := m.to.put(m.f, &sweepReader{in: s.sweepBlocks(old, pace)}, m.f.RemoteSize); err != nil {
 		return err
 	}
 	original, at := s.sweepBlocks(old, pace), int64(0)
@@ -211,7 +211,7 @@ func (m *move) sendMerged(indexes *segment.Writer) error {
 		}
 	}
 
-	out := startUpload(func(from io.Reader) error { return m.to.put(f, from, size, false) })
+	out := startUpload(func(from io.Reader) error { return m.to.put(f, from, size) })
 	objectID := s.newFile(0, 0, 0).id // as if it were the copy of a segment
 	w := segment.NewWriter(objectID, out, chunkFor(size), s.unpaced())
 	w.AlsoIndexIn(indexes)

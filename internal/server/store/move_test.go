@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -169,4 +171,136 @@ func TestFailingEveryStepOfAMergingMoveLosesNothing(t *testing.T) {
 			t.Errorf("a move has only %d steps", fault.Step)
 		}
 	}
+}
+
+// writeSplitEpochs leaves each host an epoch that goes on in the next large segment, so that a merge has runs to join.
+func (m model) writeSplitEpochs(t *testing.T, s *Store, segments int) {
+	hosts := threeHosts()
+	for log := range 2 * segments {
+		for _, h := range hosts {
+			var records []Record
+			if log == 0 {
+				records = append(records, h.begin(0))
+			}
+			for range 16 {
+				records = append(records, h.share(8))
+			}
+			must(t, s.Append(records))
+			m.add(records...)
+		}
+		settle(t, s)
+	}
+}
+
+func TestNoStartAfterAKillInAMergingMoveStopsWrites(t *testing.T) {
+	t.Parallel()
+	options := func(disk *faultfs.FS) Options {
+		return withLargeSegments(Options{FS: disk, manual: true, Disks: []string{"/disks/a"}, DiskAfter: -time.Hour})
+	}
+	for step := 1; ; step++ {
+		disk, m := faultfs.New(), model{}
+		s := open(t, "/data", options(disk))
+		m.writeSplitEpochs(t, s, 2)
+		disk.Fail(faultfs.Fault{Step: step, Halt: true})
+		s.dealSegments()
+		killedAt := disk.Failed()
+		if killedAt == "" {
+			break
+		}
+		for start := range 3 {
+			disk = disk.Kill()
+			if s = open(t, "/data", options(disk)); s.HasUnfinishedCopies() {
+				t.Errorf("start %d after a kill at %q takes no writes", start, killedAt)
+			}
+		}
+		must(t, errors.Join(s.importer.retryKeptFiles(), s.verifySegments(), s.readUnreadOn(nil), s.dealSegments(), s.verifyOn(s.disks.all[0]), s.settleObjects()))
+		names, err := s.sortedSegmentNames()
+		if m.check(t, s); len(names) != 1 || err != nil || s.MayHoldMore() {
+			t.Errorf("a kill at %q leaves %q: %v", killedAt, names, err)
+		}
+	}
+}
+
+// The server's word counts for nothing until then, and a block for each host of the fleet takes minutes.
+func TestTheObjectOfAnUnfinishedMergingMoveIsComparedByItsIndexes(t *testing.T) {
+	t.Parallel()
+	r := newRackOfLargeSegments(t)
+	r.model.writeSplitEpochs(t, r.store, 2)
+	must(t, r.store.Close())
+	backup := filepath.Join(t.TempDir(), "backup")
+	must(t, os.CopyFS(backup, os.DirFS(r.dir)))
+	r.options.DiskAfter = -time.Hour
+	r.restart()
+	must(t, r.store.dealSegments())
+	r.expectObjects(1, 0, 0)
+	must(t, r.store.Close())
+
+	var isComparing atomic.Bool
+	r.options.FS = watchedDisk{FS: r.mounts, hook: func(name string, _ bool, offset int64) error {
+		if isComparing.Load() && strings.HasSuffix(name, segmentExt) && offset < 1000 {
+			t.Errorf("the comparison reads a block of %s", name)
+		}
+		return nil
+	}}
+	r.dir = backup
+	r.restart()
+	isComparing.Store(true)
+	must(t, r.store.settleObjects())
+	if isComparing.Store(false); r.store.MayHoldMore() {
+		t.Error("the store still waits")
+	}
+	r.model.check(t, r.store)
+}
+
+// A clampedDisk takes no segment into the data folder while that is full. Once a segment has been removed, there is room again.
+type clampedDisk struct {
+	durable.FS
+	holdsRewriting, isFull *atomic.Bool
+}
+
+func (d clampedDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	isNewSegment := strings.HasPrefix(name, "/data/") && strings.HasSuffix(name, segmentExt+tmpExt)
+	if isNewSegment && (d.holdsRewriting.Load() || d.isFull.Load()) {
+		return nil, noRoom("open", name)
+	}
+	return d.FS.Open(name, mode)
+}
+
+func (d clampedDisk) Remove(name string) error {
+	err := d.FS.Remove(name)
+	if err == nil && strings.HasSuffix(name, segmentExt) {
+		d.isFull.Store(false)
+	}
+	return err
+}
+
+func (d clampedDisk) Space(dir string) (free, total int64, err error) {
+	if strings.HasPrefix(dir, "/data") && d.isFull.Load() {
+		return 0, 1 << 40, nil
+	}
+	return 1 << 40, 1 << 40, nil
+}
+
+func TestAFullDataFolderFreesItselfByMovesAlthoughLogsAreWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, m, h := clampedDisk{faultfs.New(), new(atomic.Bool), new(atomic.Bool)}, model{}, newHost(0)
+		s := open(t, "/data", Options{FS: disk, Disks: []string{"/disks/a"}, LogSize: 64 << 10, Backlog: 4 << 20})
+		write := func() {
+			records := h.epochs(1, 100)
+			m.add(records...)
+			must(t, s.Append(records))
+			time.Sleep(5 * time.Second)
+		}
+		write()
+		for disk.holdsRewriting.Store(true); s.lag() <= 1; {
+			write()
+		}
+		disk.isFull.Store(true)
+		disk.holdsRewriting.Store(false)
+		time.Sleep(5 * time.Minute)
+		if stats := s.Stats(); stats.Full || stats.DiskBytes == 0 || s.lag() > 0 {
+			t.Errorf("%+v", stats)
+		}
+		m.check(t, s)
+	})
 }

@@ -165,10 +165,11 @@ func (s *Store) behindCommits() pacer { return s.yielding(func() float64 { retur
 // behindRewriting paces work that gives way both to commits and to rewriting.
 func (s *Store) behindRewriting() pacer { return s.unlessLogsWait(s.behindCommits()) }
 
-// unlessLogsWait stops work for as long as rewriting needs the disk to itself.
+// unlessLogsWait stops work for as long as rewriting needs the disk to itself. Without room for a log's
+// segment, rewriting needs that work instead: a move frees room, and a merge holds some until it ends.
 func (s *Store) unlessLogsWait(yield pacer) pacer {
 	return func(bytes int, took time.Duration) error {
-		for !s.opts.manual && s.lag() > 1 {
+		for !s.opts.manual && s.lag() > 1 && s.hasRoomToRewrite() {
 			if err := s.sleep(100 * time.Millisecond); err != nil {
 				return err
 			}
@@ -176,6 +177,8 @@ func (s *Store) unlessLogsWait(yield pacer) pacer {
 		return yield(bytes, took)
 	}
 }
+
+func (s *Store) hasRoomToRewrite() bool { return s.free.Load()-s.reserve() >= s.opts.LogSize }
 
 // paceOn is for reading a disk, or the data folder if that is nil. Only there are commits to give way to.
 func (s *Store) paceOn(d *dataDisk) pacer {

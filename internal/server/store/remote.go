@@ -120,11 +120,8 @@ type bucketPlace struct {
 	bucket *bucket
 }
 
-func (p bucketPlace) put(f *file, from io.Reader, size int64, isExact bool) error {
-	if isExact {
-		return p.bucket.put(p.ctx, f.object(), from, size)
-	}
-	return p.bucket.upload(p.ctx, f.object(), from, unknownSize, size)
+func (p bucketPlace) put(f *file, from io.Reader, size int64) error {
+	return p.bucket.put(p.ctx, f.object(), from, size)
 }
 
 func (p bucketPlace) version(f *file) (version, error) {

@@ -113,10 +113,17 @@ func (s *Store) adoptReturned() (failure error) {
 	return failure
 }
 
+// hasPlaceFor reports whether a segment may enter the view. Files replace each other by their log numbers, so two may
+// share one only where nothing is ever removed (readonly.go).
+func (s *Store) hasPlaceFor(f *file) bool {
+	v := s.view.Load()
+	return !v.overlaps(f) || s.IsReadOnly() && !v.hasID(f.id)
+}
+
 func (s *Store) adopt(f *file) error {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
-	if s.view.Load().overlaps(f) {
+	if !s.hasPlaceFor(f) {
 		return nil
 	}
 	size, err := s.sizeOf(f)
