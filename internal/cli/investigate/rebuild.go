@@ -46,9 +46,10 @@ asks for. Rebuild says how much: read that before you hand the file on.
 
 With --out it takes many hosts, globs such as 'web-*', or --all. It writes each host
 into a folder of its own, with one summary.json and summary.html.
-Run the same command again to resume: hosts
-that are done are kept, and the rest are rebuilt, as are those that were incomplete,
-absent or retired, had entries on their way, or have been purged since. The verdict
+Run the same command again to resume it, or to bring
+it up to date: hosts that are done are kept, unless they were incomplete, absent or
+retired, had entries on their way, or have since been purged or saved more. Only a run
+that resumes an unfinished one keeps the open hosts of that. The verdict
 is that of the worst host. With --slice, several machines share the hosts, each
 writing a folder of its own.
 

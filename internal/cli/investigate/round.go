@@ -174,7 +174,10 @@ func summaryLine(s *fleet.Summary) string {
 		clauses = append(clauses, "some receipts were left out")
 	}
 	if s.Kept > 0 {
-		clauses = append(clauses, fmt.Sprint(s.Kept, " were kept from an earlier run, without what they have saved since"))
+		clauses = append(clauses, fmt.Sprint(s.Kept, " were kept from an earlier run"))
+	}
+	if s.KeptBehind > 0 {
+		clauses = append(clauses, fleet.SayKeptBehind(s.KeptBehind))
 	}
 	if len(clauses) == 0 {
 		return line

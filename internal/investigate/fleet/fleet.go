@@ -64,8 +64,9 @@ type Summary struct {
 	// GivenUpOn has the servers that the round stopped waiting for, if it has left hosts unfinished.
 	GivenUpOn []int `json:"servers_given_up_on,omitempty"`
 	// Kept counts the hosts that an earlier round had rebuilt, and PurgedSince those that
-	// it had rebuilt before a purge. The latter were rebuilt again.
+	// it had rebuilt before a purge. The latter were rebuilt again. KeptBehind counts the kept ones that have saved more since.
 	Kept        int               `json:"kept_from_before,omitzero"`
+	KeptBehind  int               `json:"kept_and_behind,omitzero"`
 	PurgedSince int               `json:"purged_since_then,omitzero"`
 	Reports     []*rebuild.Report `json:"hosts"` // by name, and abridged
 

@@ -27,6 +27,7 @@ const (
 	EarlierDir  = "earlier"
 	summaryFile = "summary.json"
 	orderFile   = "order.json"
+	resumeFile  = "unfinished"
 	hostsDir    = "hosts"
 	partialDir  = "partial"
 )
@@ -52,6 +53,8 @@ type folder struct {
 	shelver      *shelver
 	room         *export.Room
 	kept         atomic.Int64 // hosts that an earlier round had finished
+	keptBehind   atomic.Int64 // those of them that have saved more since
+	begun        time.Time    // when the round began that this one is, or resumes
 	purgedSince  atomic.Int64 // the same, but they were purged afterwards
 }
 
@@ -85,6 +88,7 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 	s.Since, s.Until = f.Request.Since.UTC(), f.Request.Until.UTC()
 	s.doubtLeftOut(s.Since, r.Investigator)
 	s.Kept = int(f.kept.Load())
+	s.KeptBehind = int(f.keptBehind.Load())
 	s.PurgedSince = int(f.purgedSince.Load())
 	return s, f.summarize(s)
 }
@@ -94,6 +98,9 @@ func (f *folder) path(names ...string) string { return filepath.Join(f.dir, file
 // prepare claims the folder, clears away what is unfinished, and returns the hosts in it.
 func (f *folder) prepare() (hosts []string, err error) {
 	if err := f.claim(); err != nil {
+		return nil, err
+	}
+	if err := f.noteBeginning(); err != nil {
 		return nil, err
 	}
 	for _, stale := range []string{summaryFile, SummaryPage, partialDir} {
@@ -175,7 +182,7 @@ func (f *folder) claimUnused(order []byte) error {
 	if err != nil {
 		return err
 	}
-	for _, ours := range []string{summaryFile, SummaryPage, hostsDir, partialDir} {
+	for _, ours := range []string{summaryFile, SummaryPage, resumeFile, hostsDir, partialDir} {
 		if slices.Contains(names, ours) {
 			return fmt.Errorf("%s holds files that a rebuild would replace: choose another folder", f.dir)
 		}
@@ -196,6 +203,9 @@ func (f *folder) summarize(s *Summary) error {
 		reports = append(reports, standIn(host, rebuild.Unavailable, rebuild.ErrUnknownHost.Error()))
 	}
 	round := report.Round{Warnings: slices.Concat(s.ReceiptWarnings(), s.Gone.Sentences(), GrantWarnings(f.investigator.Patterns())), Excuses: s.Excuses}
+	if s.KeptBehind > 0 {
+		round.Warnings = append(round.Warnings, SayKeptBehind(s.KeptBehind))
+	}
 	if s.Slice != (Slice{}) {
 		round.Slice = s.Slice.String()
 	}
@@ -203,7 +213,7 @@ func (f *folder) summarize(s *Summary) error {
 	if err := report.WriteHTMLOfRound(&page, round, reports...); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(f.path(partialDir)); err != nil {
+	if err := errors.Join(os.RemoveAll(f.path(partialDir)), os.RemoveAll(f.path(resumeFile))); err != nil {
 		return err
 	}
 	if err := durable.OS.SyncDir(f.path(hostsDir)); err != nil {

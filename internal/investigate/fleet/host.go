@@ -30,7 +30,7 @@ const (
 	apartFile    = "apart.jsonl"
 )
 
-const sayUnconfirmed = "this host was kept from an earlier run, and fewer than seven servers answered whether it has been purged since: try again when more are up"
+const sayUnconfirmed = "this host was kept from an earlier run, and fewer than seven servers answered whether it has been purged since, or has saved more: try again when more are up"
 
 func (f *folder) entriesFile() string { return "entries." + f.Format }
 
@@ -47,11 +47,16 @@ func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report,
 		}
 		// Too few servers show no retirement, which does not refute one.
 		isRefuted := isSure && f.Request.Life == 0 && !PremisesOf(before).HoldIn(present)
+		hasGoneOn := isSure && f.hasGoneOn(before, present)
+		isStale := hasGoneOn && !f.mayResumeFrom(before)
 		if f.wasPurgedSince(before, present.Purges) {
 			f.purgedSince.Add(1)
-		} else if !isRefuted {
+		} else if !isRefuted && !isStale {
 			if !isSure {
 				markUnconfirmed(before)
+			}
+			if hasGoneOn {
+				f.keptBehind.Add(1)
 			}
 			f.kept.Add(1)
 			return before, nil
@@ -78,11 +83,11 @@ func (f *folder) rebuildAgain(ctx context.Context, host string) (*rebuild.Report
 // presentOf returns a report with the lives and purges of a host that the servers know of. isSure says that seven have
 // answered, so that three liars cannot have hidden one.
 //
-// The investigator's own cluster file may be old. An audit of one moment is the least that
-// has the servers show theirs, and it lists all of a host's orders.
+// The investigator's own cluster file may be old. An audit from now on is the least that
+// has the servers show theirs, and it lists all of a host's orders and where each life ends.
 func (f *folder) presentOf(ctx context.Context, host string) (present *rebuild.Report, isSure bool, err error) {
 	now := time.Now().Truncate(time.Second)
-	present, err = f.investigator.AuditHeaders(ctx, host, now, now)
+	present, err = f.investigator.AuditHeaders(ctx, host, now, time.Time{})
 	if errors.Is(err, rebuild.ErrUnknownHost) {
 		return new(rebuild.Report), true, nil // seven say so, and a purged host is known by its order
 	}
