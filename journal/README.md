@@ -158,6 +158,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 
 | Rebuilding | | Status |
 |---|---|---|
+| [a-process-for-each-image.md](a-process-for-each-image.md) | How a forged image is kept to what a lying server can do | Stands |
 | [census.md](census.md) | How the commands came to share one way of asking the ten servers, and one function for how a life stands | Stands |
 | [every-order-of-decodings.md](every-order-of-decodings.md) | Why a search tries every decoder on every view, and what it says when there are too many | Stands |
 | [exhibits.md](exhibits.md) | Proving single lines without giving away their epochs' secrets | Stands |
@@ -166,7 +167,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts | Partly replaced by [many-hosts-at-once.md](many-hosts-at-once.md) and [census.md](census.md) |
 | [history.md](history.md) | Ninety days of one host | Stands |
 | [hosts-that-did-not-exist.md](hosts-that-did-not-exist.md) | When a host is `absent` or `retired`, and what a registrar's word counts for in a rebuild | Stands |
-| [images.md](images.md) | How `--image` reads servers that are switched off, and what stands in for R16's comparison and for the grant | Stands |
+| [images.md](images.md) | How `--image` reads servers that are switched off, and what stands in for R16's comparison and for the grant | Partly replaced by [a process for each image](a-process-for-each-image.md) |
 | [index.md](index.md) | Why the index is on the reader's side, why a search with it answers as a scan does, and what it gains | Stands |
 | [liars-and-a-rebuilds-time.md](liars-and-a-rebuilds-time.md) | Each rule by which a rebuild bounds the time and the memory that liars can take, and what none of them bounds | Stands |
 | [liars-and-writes.md](liars-and-writes.md) | Hostile against killed, like for like | Stands |

@@ -4,7 +4,7 @@
 
 **Subject.** How `--image` reads servers that are switched off, and what stands in for R16's comparison and for the grant.
 
-**Status.** Stands.
+**Status.** Partly replaced by [a process for each image](a-process-for-each-image.md).
 
 ## The problem, and how we knew
 

@@ -131,6 +131,8 @@ class Branch:
         noted = [receipts for b in self.batches if b.contents
                  for digest, receipts in b.contents.notes.receipts if digest == self.hash]
         self.receipt_sets = [self.borrowed] + noted[:8]
+        if self.borrowed and any(witnessed_time(cluster, c.receipt_version, self.hash, receipts) is not None for receipts in noted[:8]):
+            self.receipt_sets = noted[:8] + [self.borrowed]
         self.begun = seen_at(next((receipts for receipts in self.receipt_sets if receipts), []))
         self.witness(cluster, c.receipt_version)
 

@@ -448,6 +448,8 @@ def main(arguments, out):
         print("The authority has let life {life} expire below number {first_seq}, as older than {date}.".format(**order), file=sys.stderr)
     if bundle.brief.from_images:
         print("This was read from images of the servers' disks, which show nothing that was saved after they were taken.", file=sys.stderr)
+        print("Whoever holds the images has the servers' keys, so the statements are that holder's word. "
+              "So is a witnessed time, unless the host has sealed its receipts in the same epoch.", file=sys.stderr)
     if bundle.brief.is_signer_revoked(trusted):
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
     if report.get("signers_verdict") == "unrecorded":

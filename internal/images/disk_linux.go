@@ -11,48 +11,54 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
-// A server reads all files but its segments whole, and an intruder can give one any size. No honest one comes near this bound.
-const (
-	largestWholeFile = 2 << 30
-	segmentExt       = ".segment"
-)
-
 // A disk shows the folders of one image as a read-only file system, and nothing else. An image names the
 // paths at which its server had further disks, and on this machine those may be anything.
 //
 // It does not embed the real file system, so a method that is added there cannot write here unnoticed.
-type disk struct{ folders []string }
+type disk struct {
+	folders []string // both as they were named, and without links
+	hidden  string   // a file that it does not show, if any
+}
 
 func newDisk(image Image) disk {
 	var d disk
-	for _, folder := range image.Folders() {
+	for _, folder := range image.folders() {
 		absolute, _ := filepath.Abs(folder) // without a working folder, no relative name opens either
 		d.folders = append(d.folders, absolute)
+		if resolved, err := filepath.EvalSymlinks(absolute); err == nil {
+			d.folders = append(d.folders, resolved)
+		}
 	}
 	return d
 }
 
-// check passes only the image's folders and plain files. To open a pipe that an intruder has left would never end.
+// check passes only the image's folders and plain files. To open a pipe that an intruder has left would
+// never end, and by a link to another image's keys he could speak for that server.
 func (d disk) check(op, name string) error {
+	notShown := &fs.PathError{Op: op, Path: name, Err: syscall.ENOENT}
 	absolute, err := filepath.Abs(name)
 	if err != nil {
 		return err
 	}
-	// A store looks at the folders above a disk, to find where that is mounted.
-	isShown := func(folder string) bool {
-		return contains(folder, absolute) || op == "stat" && contains(absolute, folder)
-	}
-	if !slices.ContainsFunc(d.folders, isShown) {
-		return &fs.PathError{Op: op, Path: name, Err: syscall.ENOENT}
+	if name == d.hidden || !d.shows(op, absolute) {
+		return notShown
 	}
 	info, err := os.Stat(name)
-	if err == nil && !info.IsDir() && !info.Mode().IsRegular() {
-		return &fs.PathError{Op: op, Path: name, Err: syscall.ENOENT}
+	if err != nil {
+		return err
 	}
-	if err == nil && info.Size() > largestWholeFile && filepath.Ext(name) != segmentExt {
-		return &fs.PathError{Op: op, Path: name, Err: syscall.EFBIG}
+	resolved, err := filepath.EvalSymlinks(absolute)
+	if err != nil || !d.shows(op, resolved) || !info.IsDir() && !info.Mode().IsRegular() {
+		return notShown
 	}
-	return err
+	return nil
+}
+
+// shows lets a store look at the folders above a disk, to find where that is mounted.
+func (d disk) shows(op, path string) bool {
+	return slices.ContainsFunc(d.folders, func(folder string) bool {
+		return contains(folder, path) || op == "stat" && contains(path, folder)
+	})
 }
 
 func contains(folder, path string) bool {

@@ -13,80 +13,57 @@ import (
 	"github.com/shardwitness/shardwitness/internal/machine"
 )
 
-// A network is a machine.Machine that reaches only its own listeners. An address is merely a name to it.
+// A network is a machine.Machine that reaches only the processes of images. An address is merely a name to it.
+// The reader's has no disk, and an image's reaches nobody.
 type network struct {
-	disk      durable.FS
-	listeners map[string]*listener // does not change once anything dials
+	disk      disk
+	processes map[string]*process
 }
 
-func (n *network) Disk() durable.FS                        { return n.disk }
-func (n *network) ProcessorTime() time.Duration            { return machine.Real{}.ProcessorTime() }
-func (n *network) LockFile(name string) (io.Closer, error) { return nil, refuse("lock", name) }
-func (n *network) WipeDeadKeys()                           {}
+func (n network) Disk() durable.FS                        { return n.disk }
+func (n network) ProcessorTime() time.Duration            { return machine.Real{}.ProcessorTime() }
+func (n network) LockFile(name string) (io.Closer, error) { return nil, refuse("lock", name) }
+func (n network) WipeDeadKeys()                           {}
 
-func (n *network) listen(address string) net.Listener {
-	l := &listener{calls: make(chan net.Conn)}
-	l.open, l.close = context.WithCancel(context.Background())
-	n.listeners[address] = l
-	return l
-}
-
-func (n *network) Dial(ctx context.Context, _ *net.Dialer, address string) (net.Conn, error) {
-	l := n.listeners[address]
-	if l == nil {
+func (n network) Dial(_ context.Context, _ *net.Dialer, address string) (net.Conn, error) {
+	p := n.processes[address]
+	if p == nil {
 		return nil, syscall.ECONNREFUSED
 	}
-	near, far, err := connectedPair()
+	return p.dial()
+}
+
+// A listener takes the connections that process.dial hands over.
+type listener struct{ *net.UnixConn }
+
+func listenOn(calls *os.File) (net.Listener, error) {
+	defer calls.Close()
+	conn, err := net.FileConn(calls)
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case l.calls <- far:
-		return near, nil
-	case <-l.open.Done():
-		err = syscall.ECONNREFUSED
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	return nil, errors.Join(err, near.Close(), far.Close())
+	return listener{conn.(*net.UnixConn)}, nil
 }
 
-// connectedPair has no name that another process could call. Unlike net.Pipe, it lets both ends write at once.
-func connectedPair() (near, far net.Conn, err error) {
-	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+func (l listener) Addr() net.Addr { return l.LocalAddr() }
+
+func (l listener) Accept() (net.Conn, error) {
+	rights := make([]byte, syscall.CmsgSpace(4))
+	_, size, _, _, err := l.ReadMsgUnix(make([]byte, 1), rights)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	nearFile, farFile := os.NewFile(uintptr(ends[0]), "image"), os.NewFile(uintptr(ends[1]), "image")
-	defer nearFile.Close()
-	defer farFile.Close()
-	if near, err = net.FileConn(nearFile); err != nil {
-		return nil, nil, err
+	messages, err := syscall.ParseSocketControlMessage(rights[:size])
+	if err != nil || len(messages) == 0 {
+		return nil, errors.Join(errNoDescriptor, err)
 	}
-	if far, err = net.FileConn(farFile); err != nil {
-		return nil, nil, errors.Join(err, near.Close())
+	descriptors, err := syscall.ParseUnixRights(&messages[0])
+	if err != nil || len(descriptors) == 0 {
+		return nil, errors.Join(errNoDescriptor, err)
 	}
-	return near, far, nil
+	far := os.NewFile(uintptr(descriptors[0]), "reader")
+	defer far.Close()
+	return net.FileConn(far)
 }
 
-type listener struct {
-	calls chan net.Conn
-	open  context.Context
-	close context.CancelFunc
-}
-
-func (l *listener) Addr() net.Addr { return &net.UnixAddr{Net: "unix"} }
-
-func (l *listener) Close() error {
-	l.close()
-	return nil
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.calls:
-		return conn, nil
-	case <-l.open.Done():
-		return nil, net.ErrClosed
-	}
-}
+var errNoDescriptor = errors.New("a call has come without its connection")

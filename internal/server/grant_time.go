@@ -55,12 +55,20 @@ func (s *Server) askSteadyTime(ctx context.Context, peer int, conn *wire.Conn) {
 
 // resumeSteadyTime goes on from the time on the disk. Without a sound file, the server is as a new one.
 func (s *Server) resumeSteadyTime() {
+	if kept := s.keptSteadyTime(); kept != 0 {
+		s.steady.Begin(kept, s.uptime())
+	}
+}
+
+// keptSteadyTime returns zero without a sound file.
+func (s *Server) keptSteadyTime() int64 {
 	file, _ := durable.ReadFile(s.fs, filepath.Join(s.config.Data, steadyTimeFile))
 	text, _, _ := strings.Cut(string(file), " ")
 	kept, err := time.Parse(time.RFC3339Nano, text)
-	if err == nil && string(file) == formatSteadyTime(kept) {
-		s.steady.Begin(kept.UnixMicro(), s.uptime())
+	if err != nil || string(file) != formatSteadyTime(kept) {
+		return 0
 	}
+	return kept.UnixMicro()
 }
 
 func formatSteadyTime(t time.Time) string {

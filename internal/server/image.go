@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
-	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/server/orders"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -23,7 +23,7 @@ type image struct {
 
 // OpenImage is Open for an image. The machine's disk has to refuse all changes.
 // The server says that it is starting, until CountImage is called.
-func OpenImage(c Config, reader *trust.Grant) (*Server, error) {
+func OpenImage(c Config, holds expiry.SealedHolds, reader *trust.Grant) (*Server, error) {
 	if _, err := c.Machine.Disk().Stat(filepath.Join(c.Data, "store")); err != nil {
 		return nil, fmt.Errorf("%s is not a server's data folder: %w", c.Data, err)
 	}
@@ -35,17 +35,24 @@ func OpenImage(c Config, reader *trust.Grant) (*Server, error) {
 	if !s.store.IsReadOnly() {
 		return nil, errors.Join(errors.New("the disk of an image has to be read-only"), s.Close())
 	}
+	s.orders.ApplyHoldsToImage(holds)
 	return s, nil
 }
 
-// ClusterKeptIn returns the cluster file that a data folder keeps, if that supersedes the given one, and otherwise the given one.
-func ClusterKeptIn(disk durable.FS, data string, given *trust.Cluster) *trust.Cluster {
-	file, _ := durable.ReadFile(disk, filepath.Join(data, orders.ClusterFileName)) // any image may lack it
-	if kept := trust.Resume(given, file).Own; kept.Supersedes(given) {
-		return kept
+// ImageEndsWithin is how much later than its ImageEnd a server may have run, with nothing to store.
+const ImageEndsWithin = 2 * steadyTimeEvery
+
+// ImageEnd returns the last time at which an image shows its server to have run, or else zero.
+func (s *Server) ImageEnd() time.Time {
+	end := max(s.store.LastWritten(), s.keptSteadyTime())
+	if end <= 0 {
+		return time.Time{}
 	}
-	return given
+	return time.UnixMicro(end)
 }
+
+// ImageMayHoldMore reports whether an image has files that its store could not take in. It then denies nothing.
+func (s *Server) ImageMayHoldMore() bool { return s.store.MayHoldMore() }
 
 // CountImage has an image's word count as that of a ready server. It comes before Serve.
 func (s *Server) CountImage() { s.image.state = chain.Ready }

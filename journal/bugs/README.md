@@ -311,6 +311,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [ignoring-case-beyond-ascii-is-slow.md](ignoring-case-beyond-ascii-is-slow.md) | With -i, each pattern beyond ASCII added to a search's time |
 | [image-on-another-device.md](image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
 | [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
+| [images-before-a-rekeying.md](images-before-a-rekeying.md) | Images do not open once their servers have been re-keyed |
+| [images-deny-their-own-disks.md](images-deny-their-own-disks.md) | Images deny what lies on their own disks |
+| [images-holder-sets-witnessed-times.md](images-holder-sets-witnessed-times.md) | The holder of images can set any witnessed time |
+| [images-ignore-a-hold.md](images-ignore-a-hold.md) | Images call held entries expired, if the hold closely followed a cut |
 | [index-hangs-in-an-outage.md](index-hangs-in-an-outage.md) | `index --until` never ended if servers went away while it worked |
 | [initrd-records-twice.md](initrd-records-twice.md) | The initrd's journal records were stored twice |
 | [inode-used-again.md](inode-used-again.md) | Without birth times, a rotated file that had an old file's inode was passed over with no finding |
@@ -357,6 +361,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [keys-wedge-a-full-spool.md](keys-wedge-a-full-spool.md) | Keys that came in an outage kept a full spool from being freed |
 | [kill-forgets-a-gap.md](kill-forgets-a-gap.md) | A kill erased the gap in the looking that it ended |
 | [kill-forgets-margin.md](kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
+| [kill-in-a-merging-move.md](kill-in-a-merging-move.md) | After a kill in a merging move, a server takes no writes for minutes |
 | [killed-host-shortens-a-search.md](killed-host-shortens-a-search.md) | One killed host hid the blind spots of all others from a search |
 | [killed-search-leaves-hits.md](killed-search-leaves-hits.md) | A killed search left its hits in clear |
 | [known-lack-is-called-unconfirmed.md](known-lack-is-called-unconfirmed.md) | Four servers that know what they lack are only called unconfirmed |
@@ -443,6 +448,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [misspelt-order-succeeds.md](misspelt-order-succeeds.md) | A misspelt revocation or stop of a registrar's host succeeded |
 | [mistyped-source-proves-absence.md](mistyped-source-proves-absence.md) | A mistyped `--source` left a search at exit code 0 |
 | [move-forgets-damage.md](move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
+| [moves-wait-for-logs-on-a-full-disk.md](moves-wait-for-logs-on-a-full-disk.md) | A full data folder does not free itself by moves while logs are waiting |
 | [named-pipe-loses-later-writers.md](named-pipe-loses-later-writers.md) | `emit` on a named pipe destroyed the lines of later writers, and exited with 0 |
 | [narrow-grant-is-not-mentioned.md](narrow-grant-is-not-mentioned.md) | An audit does not say that the grant covers only some hosts |
 | [near-clock-error-is-no-finding.md](near-clock-error-is-no-finding.md) | A clock that was wrong by under two minutes could have no finding |
@@ -464,6 +470,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [no-alert-for-a-waiting-emitter.md](no-alert-for-a-waiting-emitter.md) | No alert fired for an emitter that waited for an enrollment |
 | [no-expiry-after-four-lost-keys.md](no-expiry-after-four-lost-keys.md) | After four servers had lost their keys, nothing from before ever expired |
 | [no-habit-after-a-start-in-an-outage.md](no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage was refused in the next one |
+| [no-merged-move-to-google.md](no-merged-move-to-google.md) | No merged segment moves to Google's store |
 | [no-room-for-a-cut.md](no-room-for-a-cut.md) | A server with no room for a cut does not testify |
 | [not-hides-a-longer-address.md](not-hides-a-longer-address.md) | `--not 10.0.0.0/24` also hid 110.0.0.5 |
 | [notes-counted-too-few-journal-records.md](notes-counted-too-few-journal-records.md) | Once, the notes counted 38 of 40 journal records that a test had removed |
@@ -479,6 +486,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [old-evidence-became-more-reassuring.md](old-evidence-became-more-reassuring.md) | Earlier evidence under a grant with `--since` went from `incomplete` to `intact` or `absent` |
 | [old-evidence-gets-a-better-verdict-unsaid.md](old-evidence-gets-a-better-verdict-unsaid.md) | Evidence that was signed as `open` verified as `intact`, with no notice |
 | [old-files-replace-new-ones.md](old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
+| [old-images-deny-a-newer-life.md](old-images-deny-a-newer-life.md) | Seven old images hide a registrar's life that three new ones hold |
+| [old-images-look-whole.md](old-images-look-whole.md) | Old images look whole, and the guide puts their keys on the medium for public files |
 | [old-note-deletes-an-object.md](old-note-deletes-an-object.md) | A data folder from a snapshot deletes the only copy in the bucket |
 | [old-request-passes-for-a-rekeying.md](old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
 | [old-segments-without-their-keys.md](old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
@@ -487,6 +496,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [older-memory-limits-are-ignored.md](older-memory-limits-are-ignored.md) | A server takes no notice of cgroup v1's limit, or of `memory.high` |
 | [one-batch-a-minute-behind-a-hostile-relay.md](one-batch-a-minute-behind-a-hostile-relay.md) | A host can save only one batch a minute behind a hostile relay |
 | [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
+| [one-image-stops-the-command.md](one-image-stops-the-command.md) | One forged image crashes, stalls or exhausts the reader of all ten |
 | [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
 | [one-long-line-stopped-a-feed.md](one-long-line-stopped-a-feed.md) | One long line stopped a whole feed for good |
 | [one-new-key-spoils-a-backlog.md](one-new-key-spoils-a-backlog.md) | Re-keying one server made a relay's backlog worthless |
@@ -604,6 +614,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relp-messages-lost-at-a-shutdown.md](relp-messages-lost-at-a-shutdown.md) | RELP messages were lost at a shutdown with no note |
 | [relp-outage-repeats-the-window.md](relp-outage-repeats-the-window.md) | An outage repeated rsyslog's whole window, with no finding |
 | [remote-file-without-trailer-hides-a-loss.md](remote-file-without-trailer-hides-a-loss.md) | A `.remote` file without its trailer hid the loss of its object |
+| [remote-indexes-without-their-end.md](remote-indexes-without-their-end.md) | One wrong bit at the end of a `.remote` file silences its server for an hour |
 | [remote-outage-stops-a-crashed-host.md](remote-outage-stops-a-crashed-host.md) | While remote stores are down, a host that had crashed saves nothing |
 | [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot left no finding |
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
@@ -615,6 +626,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [repeated-enrolling.md](repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [repeated-flag.md](repeated-flag.md) | `hold --hosts a --hosts b` held only b |
 | [repeated-publish-forgets-a-misspelt-order.md](repeated-publish-forgets-a-misspelt-order.md) | A repeated `publish` succeeded although an earlier revocation matched no life |
+| [repeated-rebuild-is-stale.md](repeated-rebuild-is-stale.md) | A repeated `rebuild --all` passes an old result off as today's |
 | [repeated-search-covers-a-stopped-host.md](repeated-search-covers-a-stopped-host.md) | A repeated search named no stop after the end of its first run |
 | [repeated-search-keeps-a-refuted-result.md](repeated-search-keeps-a-refuted-result.md) | A repeated search said `intact` with no hit, over a saved match |
 | [repeated-search-misses-a-hit.md](repeated-search-misses-a-hit.md) | A repeated search exited with 0 over a match that was saved before it began |

@@ -20,7 +20,7 @@ and while a `.remote` file has lost its end. Every stray is now read once withou
 **Its cost.** A server that is restarted while its bucket is down gives no word to a rebuild until that is back. A disk that returns after its repair silences the server until its indexes are read.
 
 **What is not covered.** A disk that is away at the start holds nothing up, or one dead disk would silence a server for good. If the data folder is old too, the server is like one with an old disk, and only its peers show what it lacks.
-A read-only store can take no stray in, and does not wait for any.
+A read-only store did not wait for strays, [until it could list them](images-deny-their-own-disks.md).
 
 **Tests.** `TestAServerTakesWritesAndDeniesNothingUntilItHasReadItsStrays` in `internal/server`. In `internal/server/store`: `TestAStrayCountsUntilItIsRead`, `TestAStrayThatStaysCountsOnlyUntilItIsRead`,
 `TestAStoreMayHoldMoreUntilItHasListedItsBucketAndReadTheStrays` and `TestTheObjectOfDamagedIndexesOutlastsTheirMend`.

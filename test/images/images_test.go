@@ -236,11 +236,9 @@ func TestImagesOfServersThatWereKilledUnderLoad(t *testing.T) {
 	r.expectSame("ten images", got, r.rebuilt(nil, "web-1"))
 }
 
-func TestAnImageWithAFurtherDisk(t *testing.T) {
-	t.Parallel()
-	r := rig{t, labtest.Up(t, "web-1")}
-	r.emit("web-1", 1, 5000)
-	live := r.rebuilt(nil, "web-1")
+// moveToDisks has seven servers move all their segments to a further disk, and returns their images.
+func (r rig) moveToDisks() (images []string) {
+	t := r.T
 	must(t, r.c.Stop(all[:7]...))
 	var originals []string
 	var stops []func()
@@ -252,7 +250,6 @@ func TestAnImageWithAFurtherDisk(t *testing.T) {
 		stops = append(stops, func() { serve.Process.Kill(); serve.Wait() })
 		originals = append(originals, r.c.Identity(n)+","+r.c.Data(n)+","+disk)
 	}
-	var images, withoutDisks []string
 	for n, original := range originals {
 		count := func(pattern string) int {
 			names, _ := filepath.Glob(filepath.Join(dataOf(original), "store/segments", pattern))
@@ -264,8 +261,20 @@ func TestAnImageWithAFurtherDisk(t *testing.T) {
 			}
 		}
 		stops[n]()
-		image := r.copyOf(original)
-		images, withoutDisks = append(images, image), append(withoutDisks, image[:strings.LastIndex(image, ",")])
+		images = append(images, r.copyOf(original))
+	}
+	return images
+}
+
+func TestAnImageWithAFurtherDisk(t *testing.T) {
+	t.Parallel()
+	r := rig{t, labtest.Up(t, "web-1")}
+	r.emit("web-1", 1, 5000)
+	live := r.rebuilt(nil, "web-1")
+	images := r.moveToDisks()
+	var withoutDisks []string
+	for _, image := range images {
+		withoutDisks = append(withoutDisks, image[:strings.LastIndex(image, ",")])
 	}
 
 	r.expectSame("seven images with their disks", r.rebuilt(images, "web-1"), live)
@@ -273,4 +282,19 @@ func TestAnImageWithAFurtherDisk(t *testing.T) {
 	if got := r.rebuilt(withoutDisks, "web-1", "--patience", "1s"); got.Exit != 3 || got.Entries == 5000 {
 		t.Errorf("seven images without their disks give: %s", got.Stderr)
 	}
+}
+
+func TestImagesGiveWhatLiesOnDisksThatAreNewerThanTheirDataFolders(t *testing.T) {
+	t.Parallel()
+	r := rig{t, labtest.Up(t, "web-1")}
+	r.emit("web-1", 1, 10)
+	old := r.seize()
+	must(t, r.c.Up(t.Context()))
+	r.emit("web-1", 11, 20)
+	live := r.rebuilt(nil, "web-1")
+	var restored []string
+	for n, image := range r.moveToDisks() {
+		restored = append(restored, old[n]+image[strings.LastIndex(image, ","):])
+	}
+	r.expectSame("seven older data folders with their disks", r.rebuilt(restored, "web-1"), live)
 }

@@ -109,7 +109,7 @@ func (s *site) follow(g *guide, until string) {
 // localize turns the paths and addresses of the guides into m's.
 func (m *machine) localize(text string) string {
 	pairs := []string{"/media/exchange", m.site.dir + "/exchange", "127.0.0.1:", m.address + ":", "0.0.0.0:", m.address + ":", " :74", " " + m.address + ":74"}
-	pairs = append(pairs, "/run/shardwitness-emitter", m.runtime)
+	pairs = append(pairs, "/run/shardwitness-emitter", m.runtime, "/media/seized", m.site.dir+"/seized")
 	for _, dir := range []string{"/etc/", "/var/lib/", "/usr/local/", "/media/backup"} {
 		pairs = append(pairs, dir, m.root+dir)
 	}

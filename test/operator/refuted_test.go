@@ -3,10 +3,12 @@
 package operator
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -41,4 +43,34 @@ func TestARepeatedRunKeepsNoResultThatRestsOnARefutedRetirement(t *testing.T) {
 	expectKept("after the old machine has written", false)
 	p.live("web-1", 3, "third machine\n")
 	expectKept("after an unknown life has written", false)
+}
+
+// R51. Seven servers that deny a life show that it was never saved. Seven images may only be older than it.
+func TestOldImagesDoNotDenyARegistrarsLaterLife(t *testing.T) {
+	p := newProvisioner(t)
+	seize := func(servers []int) (flags []string) {
+		p.as(p.Investigator(), nil, "status", "--wait", "2m")
+		must(t, p.Stop(cluster.All()...))
+		for _, n := range servers {
+			data := filepath.Join(t.TempDir(), "data")
+			must(t, os.CopyFS(data, os.DirFS(p.Data(n))))
+			flags = append(flags, "--image", p.Identity(n)+","+data)
+		}
+		return flags
+	}
+	must(t, p.Up(t.Context()))
+	p.delegate()
+	p.live("web-1", 1, "old\n")
+	old := seize(cluster.All()[:7])
+	must(t, p.Up(t.Context()))
+	p.live("web-1", 2, "new\n")
+	p.live("web-2", 1, "new\n")
+	mixed := append(old, seize(cluster.All()[7:])...)
+
+	for command, said := range map[string]string{"hosts": "life 1 of web-2", "search -e new": "life 1 of web-2", "rebuild web-1": "life 2 of web-1", "rebuild web-2": "life 1 of web-2"} {
+		out := p.try(p.Investigator(), "", append(strings.Fields(command), mixed...)...)
+		if out.Exit != 3 || !strings.Contains(string(out.Stderr), "servers [7 8 9], hold "+said) {
+			t.Errorf("%s exits with %d: %s", command, out.Exit, out.Stderr)
+		}
+	}
 }

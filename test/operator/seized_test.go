@@ -11,6 +11,7 @@ func TestTheGuideReadsSeizedServers(t *testing.T) {
 	s.on("each host")[0].post("203.0.113.66")
 	s.follow(openGuide(t, "seized-servers.md"), "")
 	s.on("the investigator's machine")[0].run("grep 203.0.113.66 hits.txt && grep 203.0.113.66 verified.jsonl && grep 'read from images' web-1.html")
+	s.on("the investigator's machine")[0].run(`test -z "$(find /media/exchange -name keys.json)" && test "$(stat -c %a /media/seized/0)" = 700`)
 }
 
 // A registrar's lives count by the servers' statements, and so do their retirements.
@@ -34,7 +35,7 @@ func TestImagesAgreeOnLivesThatCameAndWent(t *testing.T) {
 	investigator := s.on("the investigator's machine")[0]
 	live := investigator.run("from=(--identity ~/identity)\n" + ask)
 	s.follow(openGuide(t, "seized-servers.md"), "2. Read them")
-	got := investigator.run("from=(); for s in /media/exchange/seized/*; do from+=(--image $s/keys,$s/data); done\n" + ask)
+	got := investigator.run("from=(); for s in /media/seized/*; do from+=(--image $s/keys,$s/data); done\n" + ask)
 	if got != live || !strings.Contains(got, "retired") || !strings.Contains(got, "reinstalled") {
 		t.Errorf("the images give:\n%s\nand the running servers:\n%s", got, live)
 	}

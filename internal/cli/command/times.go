@@ -38,6 +38,14 @@ func IsRelative(cmd *cobra.Command, name string) bool {
 	return cmd.Flag(name).Value.(*timeValue).isRelative
 }
 
+// TimeOf returns the time of a flag of WindowFlags, or zero if the command has none.
+func TimeOf(cmd *cobra.Command, name string) time.Time {
+	if flag := cmd.Flag(name); flag != nil {
+		return *flag.Value.(*timeValue).time
+	}
+	return time.Time{}
+}
+
 const oneDay = 24 * time.Hour
 
 type timeValue struct {

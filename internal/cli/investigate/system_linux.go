@@ -15,9 +15,9 @@ import (
 // modeForSync is how a result is opened once more, to be synced.
 const modeForSync = durable.Read
 
-// commandsOfThisSystem has those that use a spool as its host would.
+// commandsOfThisSystem has those that use a spool as its host would, or a data folder as its server would.
 func commandsOfThisSystem() []*cobra.Command {
-	return []*cobra.Command{newIndexCommand(), newSalvageCommand()}
+	return []*cobra.Command{newIndexCommand(), newSalvageCommand(), newServeImageCommand()}
 }
 
 // widenPipe spares a pipe's two ends from waking each other every 64 kB. Where w

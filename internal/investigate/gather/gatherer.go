@@ -16,8 +16,11 @@ import (
 // what has been learned of the servers. It is safe for concurrent use.
 type Gatherer struct {
 	// HearsAll has the last three servers waited for as patiently as the first seven. It is for images, of
-	// which any number may be old and none can stall. Set it before the first use. See journal/images.md.
+	// which any number may be old. Set it before the first use. See journal/images.md.
 	HearsAll bool
+	// DoubtDenial is nil for running servers. Seven of those that deny a registrar's life show that it was never saved, but seven
+	// images may just be older than it. It is told of such a life, and of its holders, and the answer is then incomplete.
+	DoubtDenial func(chain.Stream, disperse.Set)
 
 	client   Client
 	patience time.Duration

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -20,6 +21,7 @@ type admission struct {
 	usable disperse.Set // the servers whose statements it rests on
 	// leftOutUndenied means that something signed was passed over, and that fewer than seven servers have denied it.
 	leftOutUndenied atomic.Bool
+	doubtDenial     func(chain.Stream, disperse.Set) // as in Gatherer
 }
 
 // admits is for proof.Prover.
@@ -33,6 +35,9 @@ func (a *admission) admits(e *trust.Enrollment) bool {
 	deniers := a.usable &^ a.names.Namers(e)
 	if !quorum.HeardEnough(deniers.Len()) {
 		a.leftOutUndenied.Store(true)
+	} else if a.doubtDenial != nil {
+		a.leftOutUndenied.Store(true)
+		a.doubtDenial(chain.Stream{Host: e.Host, Life: e.Life}, a.names.Namers(e))
 	}
 	return false
 }
@@ -47,6 +52,7 @@ func (g *gathering) admit(ctx context.Context) error {
 		return err
 	}
 	g.admission = admissionBy(&v)
+	g.admission.doubtDenial = g.gatherer.DoubtDenial
 	if err := g.basis.flushFiles(); err != nil {
 		return err
 	}
@@ -68,7 +74,9 @@ func (w *statementWatcher) awaitNames(ctx context.Context) (view, error) {
 		changed := w.changed.next()
 		v := w.view(0)
 		v.pending |= v.retried // each holder may be needed to make four
-		if v.pending == 0 || admissionBy(&v).names.AreDecided(v.usable) {
+		// Where a denial proves nothing, the reader is told who holds the life.
+		isDecided := w.asker.gatherer.DoubtDenial == nil && admissionBy(&v).names.AreDecided(v.usable)
+		if v.pending == 0 || isDecided {
 			return v, context.Cause(ctx)
 		}
 		lookAgain, areAwaited := w.awaitPending(&v, w.health.doubted(), stragglers)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/census"
@@ -48,6 +49,8 @@ type streamUnion struct {
 
 	// namesOnly means that a stream need not be shown if four servers list it.
 	namesOnly bool
+	// hasDoubtedDenial means that a life is left out which may have been saved (Gatherer.DoubtDenial).
+	hasDoubtedDenial atomic.Bool
 
 	mu       sync.Mutex
 	ends     map[chain.Stream]LastSigned
@@ -179,6 +182,9 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 	u.markLostEnds()
 	u.believeLeftOut()
 	u.addWholeCuts(ctx)
+	if u.hasDoubtedDenial.Load() {
+		return min(finished.Len(), disperse.Quorum-1), context.Cause(ctx)
+	}
 	return finished.Len(), context.Cause(ctx)
 }
 

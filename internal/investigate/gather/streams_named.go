@@ -46,6 +46,7 @@ func (g *Gatherer) testimonyOn(ctx context.Context, life chain.Stream) testimony
 	v, _ := job.statements.awaitNames(ctx)
 
 	t := testimony{admission: admissionBy(&v)}
+	t.admission.doubtDenial = g.DoubtDenial
 	for server := range v.holders(life.Life).All() {
 		held := v.answers[server].life(life.Life)
 		t.retirements.Add(server, held.Order)
@@ -59,6 +60,10 @@ func (g *Gatherer) testimonyOn(ctx context.Context, life chain.Stream) testimony
 func (u *streamUnion) addIfAdmitted(checkpoint *chain.Checkpoint, shown *shownEnd) (isBacked bool) {
 	admission := shown.testimony.admission
 	if checkpoint.Enrollment.IsRegistrars() && !admission.admits(&checkpoint.Enrollment) {
+		if u.gatherer.DoubtDenial != nil {
+			u.hasDoubtedDenial.Store(true)
+			return true
+		}
 		return admission != nil && quorum.HeardEnough(admission.heard())
 	}
 	last := lastSignedOf(checkpoint, shown.lastHeaders)

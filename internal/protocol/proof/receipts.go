@@ -115,6 +115,9 @@ func (p *Prover) collectReceipts(e *SignedEpoch) {
 				}
 			}
 		}
+		if len(br.borrowed) > 0 && ownSets > 0 {
+			br.preferSealedReceipts()
+		}
 		if earlier != nil {
 			e.earlierReceipts = append(e.earlierReceipts, earlier)
 		}
@@ -126,6 +129,17 @@ func (p *Prover) collectReceipts(e *SignedEpoch) {
 			}
 			earlier.WitnessedTime()
 		}
+	}
+}
+
+// preferSealedReceipts puts the borrowed set last, if the checkpoint's own notes save it. No rebuild borrows for such
+// a one. But whoever has the keys of seven servers, as the holder of their images does, could sign any times.
+func (br *Branch) preferSealedReceipts() {
+	sealed := br.Receipts.underVersion(br.Receipts.version)
+	sealed.sets = slices.Clone(sealed.sets[1:])
+	if sealed.Saved() {
+		sealed.sets = append(sealed.sets, br.borrowed)
+		br.Receipts = sealed
 	}
 }
 

@@ -43,12 +43,17 @@ func (g *Grant) VerifyForImages(c *Cluster, signatures []ImageSignature) error {
 		return errNotForImages
 	}
 	for i, s := range signatures {
-		isInOrder := int(s.Server) < len(c.Servers) && (i == 0 || signatures[i-1].Server < s.Server)
-		if !isInOrder || !c.Servers[s.Server].Current().Sign.Signed(g.signedForImages(), s.Signature) {
+		isInOrder := i == 0 || signatures[i-1].Server < s.Server
+		if !isInOrder || !g.IsSignedForImages(c, s) {
 			return errNotForImages
 		}
 	}
 	return nil
+}
+
+// IsSignedForImages reports whether one signature is by its server's key in force.
+func (g *Grant) IsSignedForImages(c *Cluster, s ImageSignature) bool {
+	return int(s.Server) < len(c.Servers) && c.Servers[s.Server].Current().Sign.Signed(g.signedForImages(), s.Signature)
 }
 
 // IsUndoneByRekeying reports whether a later file has replaced so many keys that fewer than four of a

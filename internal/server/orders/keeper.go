@@ -87,7 +87,7 @@ func Open(disk durable.FS, dir string, given *trust.Cluster, log *slog.Logger) *
 		log:          log,
 		clusterFile:  durable.NewKeptFile(disk, filepath.Join(dir, ClusterFileName)),
 		branchesFile: durable.NewKeptFile(disk, filepath.Join(dir, "other-branches")),
-		holdsFile:    durable.NewKeptFile(disk, filepath.Join(dir, "sealed-holds")),
+		holdsFile:    durable.NewKeptFile(disk, filepath.Join(dir, HoldsFileName)),
 	}
 	k.readClusterFiles(given)
 	var retirementsErr, stopsErr error
