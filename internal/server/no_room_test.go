@@ -123,3 +123,30 @@ func TestAServerOnAReadOnlyFileSystemServesAndAcknowledgesNothing(t *testing.T) 
 		t.Error("the server counts towards the margin")
 	}
 }
+
+// Promise 48. Three servers filled first, and have missed the last entries. They are restarted, and a fourth is down.
+func TestFullServersThatWereRestartedConsentToTheCutsThatMakeRoom(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		p := &past{b: b}
+		p.epochs(b.Enroll("old", 1), 120, 110, 100)
+		missed := b.Enroll("web-1", 1)
+		p.epoch(missed, daysAgo(1), all[3:])
+		for _, i := range all {
+			p.write(i)
+		}
+		b.tune = func(i int, c *server.Config) {
+			if i < 3 {
+				c.Store.Reserve = 1 << 60
+			}
+		}
+		b.start(all[:9]...)
+		time.Sleep(time.Minute)
+
+		if plan, _ := b.plan(); len(plan.Cuts) != 1 || plan.Cuts[0].Epoch != 3 {
+			t.Errorf("the cuts are %+v", plan.Cuts)
+		}
+		if status := b.servers[0].Status(); status.Unsettled == 0 || b.stateFor(0, "web-1") == chain.Ready {
+			t.Errorf("a full server denies what it has missed, and says %+v", status)
+		}
+	})
+}

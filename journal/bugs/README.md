@@ -198,6 +198,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [end-of-a-whole-cut.md](end-of-a-whole-cut.md) | Three liars could make the cut of a whole life name too low an end |
 | [ended-grant-and-clocks-set-back.md](ended-grant-and-clocks-set-back.md) | An ended grant worked again where most clocks were set back |
 | [enrollment-ends.md](enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
+| [entries-until-leaves-its-day-out.md](entries-until-leaves-its-day-out.md) | `grant --entries-until DATE` leaves that day out |
 | [epoch-secret-stays-on-the-heap.md](epoch-secret-stays-on-the-heap.md) | An epoch's secret could stay on the heap after its use |
 | [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | An epoch that was sealed to lost server keys blocked its host |
 | [evidence-replaced-evidence.md](evidence-replaced-evidence.md) | A repeated rebuild replaced the only evidence |
@@ -259,6 +260,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [full-margin-over-lost-entries.md](full-margin-over-lost-entries.md) | `status --wait` gave the full margin over saved entries that were lost |
 | [full-quota-ends-a-server.md](full-quota-ends-a-server.md) | A full quota stops a server, and it does not start again |
 | [full-quota-ends-the-emitter.md](full-quota-ends-the-emitter.md) | A full quota of Btrfs ended a running emitter, and lost what it had accepted |
+| [full-servers-block-the-expiry.md](full-servers-block-the-expiry.md) | Full servers that were restarted keep the expiry from freeing the disks |
 | [future-time-empties-later-windows.md](future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [future-time-keeps-later-periods-open.md](future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
 | [given-up-branch-blocks-expiry.md](given-up-branch-blocks-expiry.md) | Giving up a restored authority's branch stopped all expiry |

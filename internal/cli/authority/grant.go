@@ -34,7 +34,7 @@ A narrow grant takes back no wider one that the same keys have. Give it to new k
 	command.TimeFlag(cmd, &until, "until", "when the grant ends")
 	cmd.Flags().Uint16Var(&days, "days", 0, "how long the grant lasts from now")
 	command.TimeFlag(cmd, &narrowing.Since, "since", "open only what was sealed from this time on, and in the three minutes before")
-	command.TimeFlag(cmd, &narrowing.Until, "entries-until", "open only what was sealed up to this time, and in the four minutes after")
+	command.TimeFlag(cmd, &narrowing.Until, "entries-until", "open only the epochs that the host or the servers date up to this time, or in the four minutes after")
 	cmd.Flags().BoolVar(&narrowing.NoEntries, "no-entries", false, "open no entries at all, which is enough for 'watch' and 'hosts'")
 	cmd.MarkFlagsMutuallyExclusive("since", "no-entries")
 	cmd.MarkFlagsMutuallyExclusive("entries-until", "no-entries")

@@ -12,10 +12,10 @@ import (
 )
 
 // TimeFlag adds a flag that takes a time, and is zero if left out. A time without a zone is in UTC,
-// as those in reports are. Periods include their ends, so a date alone as --until is the end of that day.
+// as those in reports are. Periods include their ends, so a date alone is the end of that day if the flag's name ends in "until".
 func TimeFlag(cmd *cobra.Command, t *time.Time, name, usage string) {
 	value := &timeValue{time: t}
-	if name == "until" {
+	if strings.HasSuffix(name, "until") {
 		value.timeOfDay = oneDay - time.Second
 	}
 	cmd.Flags().Var(value, name, usage)

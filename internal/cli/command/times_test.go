@@ -66,3 +66,14 @@ func TestOnlyAWindowTakesAnAge(t *testing.T) {
 		t.Error("an age was taken")
 	}
 }
+
+func TestADateThatEndsAPeriodIncludesItsDay(t *testing.T) {
+	for name, wantHour := range map[string]int{"since": 0, "until": 23, "entries-until": 23} {
+		var got time.Time
+		cmd := &cobra.Command{}
+		TimeFlag(cmd, &got, name, "")
+		if err := cmd.Flags().Set(name, "2027-01-31"); err != nil || got.Day() != 31 || got.Hour() != wantHour {
+			t.Errorf("--%s gives %v: %v", name, got, err)
+		}
+	}
+}

@@ -61,7 +61,7 @@ const (
 	Finished
 	// OwnFault means that this server could not read or store.
 	OwnFault
-	// HeldBack means that the disk is nearly full, and this stream may not have more of it.
+	// HeldBack means that the disk is full or nearly so, and this stream may not have more of it.
 	HeldBack
 )
 
