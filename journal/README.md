@@ -108,6 +108,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [contested-cuts.md](contested-cuts.md) | Contested cuts: refusing is not erasing | Stands |
 | [cost-of-delegated-repair.md](cost-of-delegated-repair.md) | Where the processor time of a refill goes, and why repaired shares still pass through the log | Stands |
 | [cuts.md](cuts.md) | Why only the authority orders deletion, and what it takes to ask | Stands |
+| [defaults.md](defaults.md) | Which of the operator's defaults were made safe, and why the others stay | Stands |
 | [delegated-repair.md](delegated-repair.md) | Why a peer decodes for a server that is repaired, and what else held repair back | Stands |
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted | Replaced by [cuts.md](cuts.md) and [keeping-cuts.md](keeping-cuts.md) |
 | [floors.md](floors.md) | Why no server deleted before seven had closed, until cuts replaced that | Replaced by [cuts.md](cuts.md) and [keeping-cuts.md](keeping-cuts.md) |
