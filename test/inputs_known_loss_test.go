@@ -52,6 +52,22 @@ func TestALossThatGoesOnIsSealedAsALossEachTime(t *testing.T) {
 			r.stop()
 			expectLossAfter(r, 0)
 		},
+		"datagrams-in-a-pause": func(r *emitRig) {
+			r.start("--syslog", "udp://:0")
+			socket := r.send("udp", r.address("syslog udp"), "first")
+			r.untilSaved(1)
+			var sent time.Time
+			r.whileFrozen(func() {
+				for range 30_000 {
+					socket.Write(make([]byte, 1000))
+				}
+				sent = time.Now()
+				time.Sleep(3 * time.Second)
+			})
+			r.until("the drops", func() bool { return r.metric("entries_refused_total") > 0 })
+			r.stop()
+			r.expectWindow(sent, 5)
+		},
 		"waiting-sender": func(r *emitRig) {
 			r.start("--syslog", "tcp://:0")
 			address := r.address("syslog tcp")

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
@@ -123,7 +124,8 @@ func (u unixSyslog) run(stop context.Context, out *sink) error {
 // udpSyslog cannot push back, so it counts what it and the kernel have to drop.
 type udpSyslog struct {
 	*net.UDPConn
-	drops uint32 // of the kernel's, how many are sealed
+	drops      uint32    // of the kernel's, how many are sealed
+	datedUntil time.Time // no drop that is still to be sealed came before this, or it lies in a delay that is sealed
 }
 
 func listenUDP(address string) (adapter, string, error) {
@@ -135,7 +137,7 @@ func listenUDP(address string) (adapter, string, error) {
 	if err != nil {
 		return nil, "udp://" + address, err
 	}
-	u := &udpSyslog{UDPConn: c.(*net.UDPConn)}
+	u := &udpSyslog{UDPConn: c.(*net.UDPConn), datedUntil: time.Now()}
 	u.SetReadBuffer(4 << 20) // or as much as net.core.rmem_max allows
 	if raw, err := u.SyscallConn(); err == nil {
 		// Without this, drops are still counted, but only once the queue is empty.
@@ -187,6 +189,7 @@ func (u *udpSyslog) sealDropsBefore(control []byte, out *sink) {
 
 // sealLastDrops seals those that no datagram has followed, as at the end of a burst.
 func (u *udpSyslog) sealLastDrops(fd int, out *sink) error {
+	askedAt := time.Now()
 	var info [unix.SK_MEMINFO_VARS]uint32
 	size := uint32(unsafe.Sizeof(info))
 	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
@@ -196,6 +199,7 @@ func (u *udpSyslog) sealLastDrops(fd int, out *sink) error {
 	}
 	count := info[unix.SK_MEMINFO_DROPS]
 	if count == u.drops {
+		u.datedUntil = askedAt
 		return nil
 	}
 	// The queue is looked at after the count. If it is empty, all that came before these drops is sealed.
@@ -210,6 +214,11 @@ func (u *udpSyslog) sealLastDrops(fd int, out *sink) error {
 func (u *udpSyslog) sealDropsUpTo(count uint32, out *sink) {
 	if n := int32(count - u.drops); n > 0 {
 		u.drops = count
+		// A refusal is dated by its sealing. These may be from any time since, as in a pause, and a window that ends then must not be whole.
+		if age := time.Since(u.datedUntil); age > 2*lookEvery {
+			out.input.Report(emitter.SourceUnreadable, uint64(age/time.Second)+1)
+			u.datedUntil = time.Now()
+		}
 		(*batching.Input)(out.input).RefuseGap(uint64(n))
 		out.warnRefused(refusal("the kernel dropped datagrams: raise net.core.rmem_max, or use TCP or RELP"))
 	}
