@@ -4,11 +4,14 @@ package test
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -134,4 +137,77 @@ func TestAWriteToALogThatWasRemovedInAStopIsNoted(t *testing.T) {
 		}
 	}
 	runOnHosts(t, tests)
+}
+
+// fileStore plays systemd's part in a restart. It takes the descriptors that the emitter sends.
+type fileStore struct{ socket *net.UnixConn }
+
+func (r *emitRig) underAFileStore() fileStore {
+	name := fmt.Sprint("@notify-", os.Getpid(), "-", r.host)
+	socket, err := net.ListenUnixgram("unixgram", &net.UnixAddr{Name: name})
+	must(r, err)
+	r.Cleanup(func() { socket.Close() })
+	r.env = []string{"NOTIFY_SOCKET=" + name}
+	return fileStore{socket}
+}
+
+// take returns what has been said so far, and the descriptors that came with it.
+func (s fileStore) take(r *emitRig) (said string, files []int) {
+	for {
+		message, control := make([]byte, 4096), make([]byte, 4096)
+		s.socket.SetReadDeadline(time.Now().Add(time.Second))
+		n, controlSize, _, _, err := s.socket.ReadMsgUnix(message, control)
+		if err != nil {
+			return said, files
+		}
+		said += string(message[:n]) + "\n"
+		parts, _ := unix.ParseSocketControlMessage(control[:controlSize])
+		for _, part := range parts {
+			received, _ := unix.ParseUnixRights(&part)
+			files = append(files, received...)
+			r.Cleanup(func() { unix.Close(received[0]) })
+		}
+	}
+}
+
+// R25. The log is removed under its writer, which goes on writing during a restart of the service and after it.
+func TestARemovedLogIsReadOnAfterARestartOfTheService(t *testing.T) {
+	t.Parallel()
+	history := func(followed string, isPassedOn bool) func(*emitRig) {
+		return func(r *emitRig) {
+			store := r.underAFileStore()
+			writer := r.keepOpen("app.log")
+			fmt.Fprintln(writer, "a")
+			r.start("--follow", r.path(followed))
+			r.untilSaved(1)
+			must(r, os.Remove(r.path("app.log")))
+			r.appendTo("app.log", "decoy\n")
+			r.untilSaved(2)
+			r.stop()
+			_, files := store.take(r)
+			if len(files) != 1 {
+				r.Fatalf("the stop has left %d files", len(files))
+			}
+			fmt.Fprintln(writer, "in the stop")
+			want := []string{"a", "decoy"}
+			if isPassedOn {
+				kept := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), files[0])
+				r.under = []string{"sh", "-c", `LISTEN_PID=$$ LISTEN_FDS=1 exec "$@" 3<"$0"`, kept}
+				want = append(want, "in the stop", "after the start")
+			}
+			r.start("--follow", r.path(followed))
+			fmt.Fprintln(writer, "after the start")
+			r.stop()
+			findings := r.sourceFindings(r.expect(want...))
+			if isNoted := slices.ContainsFunc(findings, func(f rebuild.Finding) bool { return f.First > 2 }); isNoted == isPassedOn {
+				r.Errorf("the findings are %+v", findings)
+			}
+			if said, _ := store.take(r); strings.Contains(said, "FDSTOREREMOVE=1") != isPassedOn {
+				r.Errorf("the second run has said %q", said)
+			}
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"name": history("app.log", true), "pattern": history("ap*.log", true), "store-is-dropped": history("app.log", false),
+	})
 }

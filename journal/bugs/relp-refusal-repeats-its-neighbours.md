@@ -12,6 +12,9 @@ Only a reset counts as hanging up. At first any close did, and an independent te
 **What is left.** rsyslog reads answers only while it sends. If it falls quiet before the 500 comes, it hangs up at its next message, and repeats those that it had sent after the large one. That has a `dropped` note.
 Until then it looks like a client that has read the 500 and waits for its other answers. If the emitter hung up first, a quiet rsyslog would keep those messages until its next, and lose them if it ended. Answering 200 would confirm what is not saved, and answers may not change their order.
 
+**Weighed later, and not built.** To store the first MiB and answer 200 would end the repeats. But it would confirm a message of which the rest is lost, against promise 1, and an intruder could push his text past the cut.
+To pass over a new session's first messages if they equal the old one's last would lose those of a client that truly logs them again. The repeats have their finding, so they stay.
+
 **Cost.** A client that stays is held up for two seconds, once in each session.
 
 **Test.** `TestClientsThatLeaveOrStay`.

@@ -1,8 +1,13 @@
 # Lines that were added to a removed log after it was closed left later windows intact
 
-Fixed.
+Limit. After `systemctl restart`, the lines are now read. After a kill, a stop and a start, or without systemd, nothing can open the file again, and its loss is a finding.
 
-**Fix.** Every report now [states that it does not cover](../scope-of-files.md) a file that has no followed name and is not open. A write that fanotify reports is still a finding, with the cause `written-unread`. The guess from inotify's reports is deleted, so without fanotify only the removal and the closing are findings.
+**Reading on.** A stop sends each removed log to systemd's store of descriptors, and the next start takes it from there by its inode. Under systemd 252 with the shipped unit, a writer's lines came through three restarts, with no further finding.
+We keep only a file that was removed under the log's name, or has grown since its rotation. To keep every compressed file would give a false `lost` whenever the store is dropped, as at each reboot.
+We send it at the stop, and not at its removal. That would cover a kill, but while systemd holds a file, closing it no longer shows whether it has a writer.
+Opening it by `/proc` or by its handle takes privileges that the service does not have. `TestARemovedLogIsReadOnAfterARestartOfTheService` plays systemd's part.
+
+**Otherwise.** Every report now [states that it does not cover](../scope-of-files.md) a file that has no followed name and is not open. A write that fanotify reports is still a finding, with the cause `written-unread`. The guess from inotify's reports is deleted, so without fanotify only the removal and the closing are findings.
 
 **Test.** `TestAWriteToARemovedLogIsNotedAfterARestart`, whose two cases without fanotify get the same answer, and `TestAWriteToALogThatWasRemovedInAStopIsNoted`.
 

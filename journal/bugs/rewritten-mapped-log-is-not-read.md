@@ -29,3 +29,4 @@ That holds for a log that is sized by `ftruncate`. An independent tester sized o
 
 The spools must be the same, [as for any log](rewritten-lines-are-not-read.md). So to read B in the second history is to seal the whole log twice in the first, with a false `cut`.
 We did not undo the earlier fix, since the first history is an ordinary reboot, and the second takes a coincidence and has a true finding. An independent tester found this argument sound.
+We weighed it again when [a start came to need a proof](../continuity.md). That rule asks for a finding, which this has. Only the lines stay unread, and no sign is left to try that a thief could not use too.

@@ -20,6 +20,17 @@ The emitter cannot see that. With the larger queue, a longer `queue.timeoutEnque
 
 **Cost.** In an outage rsyslog holds more messages in memory, which its own crash would lose.
 
+**Later tries.** Each had rsyslog 8.2302 read 60,000 lines, with its queue's file on a full disk and its receiver ten seconds late. The documented action delivered 34,784.
+
+| Try | Result |
+|---|---|
+| Number the messages in the template, as `sequenceId` | The 25,216 missing numbers show in the stream. But a healthy queue sends its file on a second connection: 3,345 numbers came after a higher one, up to 59,999 places apart. |
+| Have the emitter seal a gap in those numbers | Not built. A gap cannot be told from a message that is still in the queue's file, in which it may wait through restarts, and the count begins again at each of those. A finding for each would come with every outage. |
+| Log rsyslog's own counters, with `impstats` | They say `discarded.full=0` and `discarded.nf=0`. rsyslog does not count this loss. |
+| No file, and a queue that waits for a day | 128 messages came in 45 s. rsyslog hung. |
+
+So the emitter cannot know. Where that matters, have it read the file or the journal itself.
+
 **Test.** `TestTheDocumentedRsyslogActionLosesNothingOfABurst`, and `TestWhatRsyslogDiscardsCannotBeToldFromWhatWasNeverLogged` for the full disk. No test shows the stall: with a named pipe in the place of the queue's file, rsyslog only waits.
 
 **Found by** someone whom this entry did not record when it was written.

@@ -28,7 +28,7 @@ import (
 //
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
 // it opens, and owners.go keeps it from those of other followers. read.go and padding.go read them, copies.go,
-// unseen.go and recheck.go deal with truncation, left.go closes them, closed.go and nameless.go watch them after that, and resume.go and blocks.go are for a start.
+// unseen.go and recheck.go deal with truncation, left.go closes them, closed.go and nameless.go watch them after that, and kept.go, resume.go and blocks.go are for a start.
 // renamed.go, order.go and surveys.go are for a log whose files are with several followers.
 
 const (
@@ -165,6 +165,7 @@ func newFollowing(c *Config) *following {
 		path, _ := filepath.Abs(path) // open reports a failure
 		all.given.add(path)
 	}
+	keptFiles() // so that they are let go, even if their logs are no longer followed
 	if len(c.Follow) > 0 {
 		all.visits = newVisits(all.given)
 		all.written = newWrittenFiles()
@@ -365,7 +366,7 @@ func (f *follower) finish() {
 	f.readRound(ctx)
 	for _, l := range slices.Clone(f.files) {
 		f.noteOwedChange(l)
-		if l.isLeft && !l.removedAt.IsZero() {
+		if !f.keepForNextStart(l) && l.isLeft && !l.removedAt.IsZero() {
 			f.giveUp(l) // the next start could not tell whether it still had a writer
 		}
 	}

@@ -194,6 +194,9 @@ func (f *follower) reopen(stored []storedFile, all []version) error {
 			return errRotating // it has moved since the search
 		}
 		hasSnapshot := slices.ContainsFunc(stored[i+1:], func(later storedFile) bool { return later.fileID == s.fileID })
+		if !isListed && !isOthers {
+			f.reopenKept(l)
+		}
 		if !isListed || hasSnapshot {
 			continue
 		}

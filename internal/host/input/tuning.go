@@ -126,4 +126,6 @@ const (
 	// keepRemovedFor is how long a file without a name has to stand still. Its blocks
 	// are not freed until then.
 	keepRemovedFor = 10 * time.Minute
+	// keptForAStart is how long a start has to take the removed files that the last run has left with systemd.
+	keptForAStart = time.Minute
 )
