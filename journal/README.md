@@ -39,6 +39,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [copies-in-an-overload.md](copies-in-an-overload.md) | Why hosts sent a quarter of their bytes twice just when the links were full | Stands |
 | [declared-rate.md](declared-rate.md) | Each input declares its rate, or has the one that it has proven | Stands |
 | [declined-hedges.md](declined-hedges.md) | A spare declines hedges | Partly replaced by [fewer-second-copies.md](fewer-second-copies.md) |
+| [defaults-of-inputs.md](defaults-of-inputs.md) | Why the sockets are open to local users, and what each lossy input can be made to say | Stands |
 | [detours.md](detours.md) | How servers agree while the link between two sites is cut | Stands |
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back | Stands |
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed | Stands |

@@ -77,6 +77,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [purge-withholds-the-epoch-before-it.md](purge-withholds-the-epoch-before-it.md) | A purge withholds the unmarked epoch before it |
 | [refusals-lost-in-a-power-cut.md](refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [relp-refusal-repeats-its-neighbours.md](relp-refusal-repeats-its-neighbours.md) | An oversize RELP message doubled those after it |
+| [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
 | [rewritten-lines-are-not-read.md](rewritten-lines-are-not-read.md) | Lines that fit the position of a log that was rewritten during a stop are not read |
 | [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
@@ -189,6 +190,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [drain-deletes-the-sound-copy.md](drain-deletes-the-sound-copy.md) | A drain deletes the sound copy of an object, and keeps a bad one |
 | [drain-never-begins.md](drain-never-begins.md) | A drain never begins while the data folder's disk is two thirds full |
 | [drained-disk-has-the-only-copy.md](drained-disk-has-the-only-copy.md) | A disk stays drained after the disk that took its objects has died |
+| [drops-are-dated-when-seen.md](drops-are-dated-when-seen.md) | Datagrams that were dropped in a short pause were dated after it |
 | [earlier-format-is-called-damage.md](earlier-format-is-called-damage.md) | A spool of format 1 was called damaged, and its credential another's |
 | [emit-limit-without-margin.md](emit-limit-without-margin.md) | An emitter's limit on its heap left no margin within 64 MB |
 | [empty-batch-ends-a-window.md](empty-batch-ends-a-window.md) | A copy's empty batch with a late time ends a window |
@@ -619,7 +621,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [remote-indexes-without-their-end.md](remote-indexes-without-their-end.md) | One wrong bit at the end of a `.remote` file silences its server for an hour |
 | [remote-outage-stops-a-crashed-host.md](remote-outage-stops-a-crashed-host.md) | While remote stores are down, a host that had crashed saves nothing |
 | [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot left no finding |
-| [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [renamed-log-keeps-its-name.md](renamed-log-keeps-its-name.md) | A log that was renamed within a pattern kept its old name |
 | [renewed-grant-failed-tail.md](renewed-grant-failed-tail.md) | The advised renewal of a grant made `tail --once` fail for good |
 | [repair-floods-a-narrow-link.md](repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
