@@ -396,8 +396,11 @@ groups:
           summary: A feed is down or minutes behind, so its receiver sees nothing of what happens now.
           runbook_url: https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host
       - alert: ShardWitnessFeedDamage
-        # The second part is for damage that a feed meets before its first scrape.
-        expr: increase(shardwitness_tail_damage_total[15m]) > 0 or (shardwitness_tail_damage_total > 0 unless shardwitness_tail_damage_total offset 15m)
+        # The later parts are for damage that a feed meets before its first scrape, or the first after a restart.
+        expr: |
+          increase(shardwitness_tail_damage_total[15m]) > 0
+          or (shardwitness_tail_damage_total > 0 unless shardwitness_tail_damage_total offset 15m)
+          or (shardwitness_tail_damage_total > 0 and changes(process_start_time_seconds[15m]) > 0)
         labels: {severity: critical}
         annotations:
           summary: A feed has met entries that are lost or tampered with.

@@ -520,6 +520,20 @@ tests:
           - exp_labels: {severity: warning, instance: c}
             exp_annotations: {summary: "A relay keeps turning requests away for lack of memory.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-relay"}
 
+  - name: a feed is restarted, and meets as much damage as before
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_tail_damage_total{instance="a"}', values: '1x60'}
+      - {series: 'process_start_time_seconds{instance="a"}', values: '0x29 1800x30'}
+    alert_rule_test:
+      - eval_time: 35m
+        alertname: ShardWitnessFeedDamage
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "A feed has met entries that are lost or tampered with.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
+      - {eval_time: 25m, alertname: ShardWitnessFeedDamage, exp_alerts: []}
+      - {eval_time: 50m, alertname: ShardWitnessFeedDamage, exp_alerts: []}
+
   - name: one feed falls behind, one is down, and one meets damage
     interval: 1m
     input_series:

@@ -650,6 +650,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [restart-forgets-an-unread-copy.md](restart-forgets-an-unread-copy.md) | A restart forgets that a kept copy has not been read |
 | [restart-hides-a-silence.md](restart-hides-a-silence.md) | A restart hid a silence that was longer than expected |
 | [restart-reads-old-logs.md](restart-reads-old-logs.md) | A clean restart read old rotated files again |
+| [restarted-feed-raised-no-alert.md](restarted-feed-raised-no-alert.md) | A restarted feed could meet damage without an alert |
 | [restore-forgets-a-quiet-hold.md](restore-forgets-a-quiet-hold.md) | A restored authority deleted what was under a quiet hold |
 | [restore-from-the-keys-alone.md](restore-from-the-keys-alone.md) | An authority that was restored from its keys alone gave a life's number out again |
 | [restore-not-noticed.md](restore-not-noticed.md) | Two kinds of restore were not noticed |
