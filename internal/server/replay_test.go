@@ -89,8 +89,10 @@ func TestAReplayedShareIsStoredOnlyWithFourReceiptsForItsOwnName(t *testing.T) {
 			b.expectStored(what, 0)
 		}
 
-		if !b.replay(relay, b.trueReplay(c, batch)) || !b.replay(relay, b.trueReplay(c, batch)) {
-			t.Error("the server does not say that it has stored the true replay")
+		for range 2 {
+			if !b.replay(relay, b.trueReplay(c, batch)) {
+				t.Error("the server does not say that it has stored the true replay")
+			}
 		}
 		if !b.replay(relay, offers.Replay(0, c, three, batch)) {
 			t.Error("the server has the relay keep a share that it holds")
