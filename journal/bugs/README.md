@@ -404,6 +404,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [listener-is-not-what-was-typed.md](listener-is-not-what-was-typed.md) | A listener on `0.0.0.0` took IPv6 too, and one that was given by name changed its own |
 | [listener-takes-memory.md](listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
 | [lists-outlive-a-fault.md](lists-outlive-a-fault.md) | A refill added up the lists of more than three faults, and a saved entry was lost |
+| [lock-begins-again-at-expiry.md](lock-begins-again-at-expiry.md) | Under Object Lock, each expiry locks the rest of an object anew |
 | [locked-version-is-forgotten.md](locked-version-is-forgotten.md) | Under Object Lock, a new data disk leaves purged data in the bucket |
 | [log-changes-while-down.md](log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
 | [log-in-a-snapshot.md](log-in-a-snapshot.md) | After a rollback to a snapshot, a log was no longer read |

@@ -196,7 +196,11 @@ func (i *importer) absorbStray(f *file, seen strayCopy, isUnchanged bool) error 
 	s := i.store
 	var isDamaged, hasNoIndex bool
 	isAllHeld, err := i.drain(f, func(visit func(*segment.Index) error) (err error) {
-		isDamaged, err = s.eachSoundIndexOfObject(f, visit)
+		isDamaged, err = s.eachSoundIndexOfObject(f, func(x *segment.Index) error {
+			dates := x.Summary()
+			f.Join(segment.Info{Pieces: uint64(len(x.Pieces)), Oldest: dates.Oldest, Newest: dates.Newest}) // see hasExpiredRecords
+			return visit(x)
+		})
 		hasNoIndex = err == errNoIndex
 		if err != nil && !hasNoIndex {
 			return err

@@ -45,6 +45,9 @@ func (s *Store) moveWhatIsDue() (failure error) {
 		s.holdRoomToMove(c.segments[0])
 		lacksRoom := areDisksFilling && (c.segments[0].onDisk && s.usesDisks() || s.isFilling())
 		isDue := c.written() < before || lacksRoom
+		if s.wouldOutlastExpiry(c) {
+			isDue = lacksRoom && (c.segments[0].onDisk || s.AwaitsMoves())
+		}
 		if !isDue {
 			continue
 		}
@@ -61,6 +64,14 @@ func (s *Store) moveWhatIsDue() (failure error) {
 		awaitOne()
 	}
 	return failure
+}
+
+// wouldOutlastExpiry reports whether the bucket would lock anew what an expiry has left of a segment. That is due
+// with the next expiry or the end of a hold, and would then stay for a whole further lock. So it moves only as a last resort.
+func (s *Store) wouldOutlastExpiry(c candidate) bool {
+	cuts := s.Cuts()
+	isReached := func(f *file) bool { return f.Oldest <= cuts.latestDate+mergePeriod }
+	return s.remoteFaults.locks.Load() && len(cuts.Cuts) > 0 && slices.ContainsFunc(c.segments, isReached)
 }
 
 func (s *Store) isFilling() bool { return s.free.Load() < s.total.Load()/moveEarlyBelow }

@@ -20,6 +20,8 @@ type remoteFaults struct {
 	probing, moving atomic.Bool
 	// hasListedProbe says that the store has shown, in this run, that what is put there can be read and found again.
 	hasListedProbe atomic.Bool
+	// locks says that the bucket has locked the last probe, and keepsExpired that a lock is keeping records which have expired.
+	locks, keepsExpired atomic.Bool
 }
 
 // moveOnceProbed keeps segments from going where no listing would find them, and so no cut or purge.
@@ -32,7 +34,7 @@ func (s *Store) moveOnceProbed() error {
 
 // RemoteFails reports whether the remote store fails to take or to remove objects. The log says why.
 func (s *Store) RemoteFails() bool {
-	return s.remoteFaults.probing.Load() || s.remoteFaults.moving.Load()
+	return s.remoteFaults.probing.Load() || s.remoteFaults.moving.Load() || s.remoteFaults.keepsExpired.Load()
 }
 
 // probeRemote does with one small object all that a segment will need.
@@ -56,17 +58,22 @@ func (s *Store) probeRemote() (err error) {
 	if !isListed {
 		return remoteError(errors.New("an object that was put there is not listed: is the URL of the form https://HOST/BUCKET/PREFIX?"))
 	}
+	err = s.probeRemoval() // before any move, which has to know whether the bucket locks
 	if !s.remoteFaults.hasListedProbe.Swap(true) {
 		wake(s.mayMove)
 	}
+	return err
+}
 
-	err = s.bucket.remove(s.ctx, probeObject)
+func (s *Store) probeRemoval() error {
+	err := s.bucket.remove(s.ctx, probeObject)
 	if errors.Is(err, errVersionStays) {
 		return s.probeRemovalOfVersions(err)
 	}
 	if err != nil {
 		return fmt.Errorf("removing an object: %w", err)
 	}
+	s.remoteFaults.locks.Store(false)
 	return nil
 }
 
@@ -87,6 +94,7 @@ func (s *Store) probeRemovalOfVersions(refusal error) error {
 	if err := s.bucket.removeVersion(ctx, key, markers[0]); err != nil {
 		return fmt.Errorf("removing a version, which takes the right s3:DeleteObjectVersion: %w", err)
 	}
+	s.remoteFaults.locks.Store(true)
 	s.opts.Logger.Info("the bucket locks new objects, so expiry will wait for their locks to end", "refusal", refusal)
 	return nil
 }

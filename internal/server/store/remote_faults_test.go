@@ -17,6 +17,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -157,6 +159,56 @@ func TestTheProbeTellsALockFromAMissingRightToRemoveVersions(t *testing.T) {
 		if err := s.probeRemote(); err != nil || s.RemoteFails() || len(versionsIn(t, s)) == 0 {
 			t.Errorf("under a lock the probe gives %v, and leaves %q", err, versionsIn(t, s))
 		}
+	}
+}
+
+func TestWhatAnExpiryLeavesIsNotLockedAnew(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []durable.FS{roomyDisk{durable.OS}, wellUsedDisk{durable.OS}} {
+		remote, h := startS3(t), newHost(0)
+		options := withLockedBucket(t, remote)
+		options.FS = disk
+		s := open(t, t.TempDir(), options)
+		must(t, s.bucket.client.SetObjectLockConfig(t.Context(), "locked", new(minio.Compliance), new(uint(80)), new(minio.Days)))
+		m := history(t, s, h)
+		must(t, errors.Join(s.probeRemote(), s.moveSegments()))
+		uploaded := versionsIn(t, s)
+		for _, firstKept := range []uint32{5, 12} {
+			must(t, errors.Join(s.AddCuts(cutOf(h, firstKept, time.Duration(101-firstKept)*day)), s.expire(), s.moveSegments()))
+			wantCut(t, s, m, h.stream, firstKept)
+		}
+		if keys := versionsIn(t, s); !slices.Equal(keys, uploaded) || len(keys) != 11 {
+			t.Errorf("the bucket had %d objects, and has %d", len(uploaded), len(keys))
+		}
+	}
+}
+
+func TestALockIsAFaultOnlyIfItKeepsWhatHasExpired(t *testing.T) {
+	t.Parallel()
+	remote, h, dir := startS3(t), newHost(0), t.TempDir()
+	options := withLockedBucket(t, remote)
+	s := open(t, dir, options)
+	must(t, s.bucket.client.SetObjectLockConfig(t.Context(), "locked", new(minio.Compliance), new(uint(80)), new(minio.Days)))
+	history(t, s, h)
+	must(t, s.probeRemote())
+	remote.state.Store(spoiling)
+	if err := s.moveSegments(); !errors.Is(err, ErrRemote) {
+		t.Fatal("an object that does not read back gives", err)
+	}
+	remote.state.Store(up)
+	if err := s.moveSegments(); err != nil || s.RemoteFails() {
+		t.Errorf("the locked object of a failed move gives %v, and a fault: %t", err, s.RemoteFails())
+	}
+
+	must(t, errors.Join(s.AddCuts(cutOf(h, 11, 90*day)), s.expire()))
+	if err := s.moveSegments(); err != nil || !s.RemoteFails() {
+		t.Errorf("a locked object that has expired gives %v, and a fault: %t", err, s.RemoteFails())
+	}
+	must(t, s.Close())
+	s = open(t, dir, options)
+	must(t, errors.Join(s.probeRemote(), s.importer.revealHiddenStrays(), s.checkObjects(), s.verifySegments(), s.verifyObjects(), s.settleObjects()))
+	if err := s.moveSegments(); err != nil || !s.RemoteFails() {
+		t.Errorf("after a restart it gives %v, and a fault: %t", err, s.RemoteFails())
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 )
 
 // This file removes the remote objects of failed moves and of replaced segments.
@@ -19,6 +20,8 @@ import (
 type unwantedObject struct {
 	file   *file
 	losses uint64
+	// refusedAt is when a bucket that locks has last kept it, or zero.
+	refusedAt time.Time
 }
 
 // unwantedObjects are those that wait for their removal.
@@ -34,6 +37,13 @@ func (u *unwantedObjects) add(f *file, losses uint64) {
 		u.byID = map[uint64]unwantedObject{}
 	}
 	u.byID[f.id] = unwantedObject{file: f, losses: losses}
+}
+
+func (u *unwantedObjects) noteRefusal(object unwantedObject, at time.Time) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	object.refusedAt = at
+	u.byID[object.file.id] = object
 }
 
 func (u *unwantedObjects) drop(f *file) {
@@ -56,10 +66,21 @@ func (u *unwantedObjects) oldestFirst() []unwantedObject {
 }
 
 // removeUnwanted must not run during a move, whose upload it would end.
+//
+// A bucket that locks each new object keeps that of a failed move too. That is no fault, unless it keeps what has expired.
 func (s *Store) removeUnwanted() error {
+	defer s.noteLockedPastExpiry()
 	var stillLocked error // of an object that may go later, and need not keep the others
 	for _, object := range s.unwanted.oldestFirst() {
+		if s.opts.Now().Sub(object.refusedAt).Abs() < retryLockedEvery {
+			continue
+		}
 		err := s.removeIfStillUnwanted(object)
+		if errors.Is(err, errVersionStays) && s.remoteFaults.locks.Load() {
+			s.opts.Logger.Warn("an object stays until its lock has ended", "file", object.file.stem(), "has_expired_records", s.hasExpiredRecords(object.file))
+			s.unwanted.noteRefusal(object, s.opts.Now())
+			continue
+		}
 		if errors.Is(err, errVersionStays) {
 			stillLocked = err
 			continue
@@ -72,6 +93,16 @@ func (s *Store) removeUnwanted() error {
 		}
 	}
 	return cmp.Or(s.endUploads(), stillLocked)
+}
+
+func (s *Store) noteLockedPastExpiry() {
+	isOverdue := func(object unwantedObject) bool { return !object.refusedAt.IsZero() && s.hasExpiredRecords(object.file) }
+	s.remoteFaults.keepsExpired.Store(slices.ContainsFunc(s.unwanted.oldestFirst(), isOverdue))
+}
+
+// hasExpiredRecords goes by the dates, which are unknown for the object of a move that failed in this run.
+func (s *Store) hasExpiredRecords(f *file) bool {
+	return f.Pieces > 0 && f.Oldest <= s.Cuts().latestDate
 }
 
 // isStillUnwanted reports whether the store has lost nothing since, or at least nothing of the object's replacement.
