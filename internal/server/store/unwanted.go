@@ -96,7 +96,9 @@ func (s *Store) removeUnwanted() error {
 }
 
 func (s *Store) noteLockedPastExpiry() {
-	isOverdue := func(object unwantedObject) bool { return !object.refusedAt.IsZero() && s.hasExpiredRecords(object.file) }
+	isOverdue := func(object unwantedObject) bool {
+		return !object.refusedAt.IsZero() && s.hasExpiredRecords(object.file)
+	}
 	s.remoteFaults.keepsExpired.Store(slices.ContainsFunc(s.unwanted.oldestFirst(), isOverdue))
 }
 
