@@ -8,10 +8,10 @@ Fixed.
 
 **Cause.** A reading begins with the mark's epoch, which the new grant did not open. So the fold never reached the mark. A purge lies beyond the mark for ever, and counted each time.
 
-**Fix.** If four servers say that the grant bars the mark's epoch, the fold takes its place from the mark's signed header, unless that has a rival. No finding begins before the mark. A purge counts only in the run that writes it.
+**Fix.** If four servers say that the grant bars the mark's epoch, the fold takes its place from the mark's signed header, unless that has a rival. Earlier epochs are passed likewise, since a purge may have taken the mark's. No finding begins before the mark. A purge counts only in the run that writes it.
 
 **Cost.** None.
 
-**Test.** `TestARenewedGrantCostsATailOnlyWhatItHadNotTold` and `TestAPurgeThatWasToldHidesNoOutage`.
+**Test.** `TestARenewedGrantCostsATailOnlyWhatItHadNotTold`, `TestARenewedGrantMissesNothingOfAPurgedLife` and `TestAPurgeThatWasToldHidesNoOutage`.
 
 **Wrong guesses.** A review proposed dropping the findings that lie before the mark. By reading, the host's next start would then still have given `unavailable`, in the place of its `stopped` finding.

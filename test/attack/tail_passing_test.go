@@ -231,6 +231,26 @@ func TestAFeedThatIsStoppedWithinADeliveryRepeatsNothing(t *testing.T) {
 	f.hasAfter(t, 0, "1-5; stopped 6-; 6-10; open-end 11-; 11-15")
 }
 
+// The mark's own epoch is purged, and the next grant opens none of those that are left.
+func TestARenewedGrantMissesNothingOfAPurgedLife(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.startAll(t)
+		f := s.newFeed(t)
+		h := s.host("web").usual(t)
+		f.once(t)
+		h.purge(t, 2)
+		f.v.Refresh(t.Context())
+		f.once(t)
+		time.Sleep(trust.EdgeOfAGrant + time.Minute)
+		renewed := s.newNarrowInvestigator(t, trust.Narrowing{Since: time.Now().Truncate(time.Second)})
+		defer renewed.Close()
+		f.config.Investigator = renewed.Investigator
+		if verdict := f.once(t); verdict != rebuild.Intact || f.String() != "1-60; purged 61-" {
+			t.Errorf("catching up is %s, with %s", verdict, f)
+		}
+	})
+}
+
 // R40. The next grant begins long after the mark's epoch. What that had beyond the mark is unavailable, and nothing else.
 func TestARenewedGrantCostsATailOnlyWhatItHadNotTold(t *testing.T) {
 	for name, c := range map[string]struct {

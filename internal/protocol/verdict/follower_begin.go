@@ -49,17 +49,17 @@ func (l *lifeFold) passedOnAWrongClock() (_ Finding, isAny bool) {
 
 // takeMissed takes an epoch that did not open. It returns what of it is missing, or nil if all of it has been told.
 //
-// A feed's grants move on with it, so the mark's own epoch may lie before the present one. Up to the mark, that
-// epoch was proven under an earlier grant. The fold goes on from the mark's signed header, as if it had read so far.
+// A feed's grants move on with it, so the mark may lie before the present one. All up to the mark was proven under
+// an earlier grant. The fold goes on from the last signed header of that, as if it had read so far.
 func (f *Follower) takeMissed(l *lifeFold, e *proof.SignedEpoch, br *proof.Branch) *proof.Branch {
-	if f == nil || !br.OutsideGrant || e.Epoch != f.mark.Epoch || len(e.Branches) > 1 {
+	if f == nil || !br.OutsideGrant || e.Epoch > f.mark.Epoch || len(e.Branches) > 1 {
 		return br
 	}
-	at, isFound := f.placeOfMark(br)
+	at, isFound := f.lastToldIn(br)
 	if !isFound {
 		return br
 	}
-	l.moveTo(e, f.mark.Index, at.tips[0])
+	l.moveTo(e, at.position.Index, at.tips[0])
 	l.place = at
 	l.missed, l.awaited = frontier{}, nil
 	l.record.enrollment = new(br.Checkpoint.Enrollment)
@@ -70,27 +70,34 @@ func (f *Follower) takeMissed(l *lifeFold, e *proof.SignedEpoch, br *proof.Branc
 	f.barred = barredEpochs{}
 
 	rest := *br
-	rest.Batches = slices.DeleteFunc(slices.Clone(br.Batches), func(b *proof.Batch) bool { return b.Index <= f.mark.Index })
+	rest.Batches = slices.DeleteFunc(slices.Clone(br.Batches), func(b *proof.Batch) bool { return b.Index <= at.position.Index })
 	if len(rest.Batches) == 0 {
 		return nil
 	}
 	return &rest
 }
 
-// placeOfMark finds the mark in the headers of its epoch. It does not choose between rivals, since neither opens.
-func (f *Follower) placeOfMark(br *proof.Branch) (_ place, isFound bool) {
+// lastToldIn finds the mark in an epoch's headers, or the end of an earlier epoch. It does not choose between rivals, since neither opens.
+func (f *Follower) lastToldIn(br *proof.Branch) (_ place, isFound bool) {
 	c := br.Checkpoint
-	at := place{position: f.mark.Position(), checkpoint: br.Hash, nextEpoch: c.Epoch + 1, epochStart: c.FirstSeq}
-	if f.mark.Index == 0 {
-		at.tips, at.end, at.next, at.time = []chain.Hash{br.Hash}, chain.More, c.FirstSeq, c.Time
-		return at, at.next == f.mark.Next
+	position := f.mark.Position()
+	if c.Epoch < position.Epoch {
+		position = chain.Position{Epoch: c.Epoch}
+		for _, b := range br.Batches {
+			position.Index = max(position.Index, b.Index)
+		}
 	}
-	signed := slices.DeleteFunc(slices.Clone(br.Batches), func(b *proof.Batch) bool { return b.Index != f.mark.Index })
+	at := place{position: position, checkpoint: br.Hash, nextEpoch: c.Epoch + 1, epochStart: c.FirstSeq}
+	if position.Index == 0 {
+		at.tips, at.end, at.next, at.time = []chain.Hash{br.Hash}, chain.More, c.FirstSeq, c.Time
+		return at, at.next <= f.mark.Next
+	}
+	signed := slices.DeleteFunc(slices.Clone(br.Batches), func(b *proof.Batch) bool { return b.Index != position.Index })
 	if len(signed) != 1 {
 		return place{}, false
 	}
 	b := signed[0]
 	at.tips, at.end, at.next, at.time = []chain.Hash{b.Fingerprint}, b.End, b.NextSeq(), b.MaxTime
 	at.runsOn = !b.EndsRun()
-	return at, at.next == f.mark.Next
+	return at, at.next <= f.mark.Next
 }
