@@ -59,7 +59,7 @@ func (v *Investigator) Lives(ctx context.Context, isWanted func(host string) boo
 		return LifeList{}, err
 	}
 	for _, order := range v.client.Known().Purges() {
-		if belongs(order.Host) {
+		if belongs(order.Host) && !v.isAmongLeftOut(order) {
 			lives = append(lives, chain.Stream(order.LifeName()))
 		}
 	}

@@ -116,7 +116,7 @@ func (v *Investigator) SomeHosts(ctx context.Context, isWanted func(host string)
 	}
 	for _, order := range files.Purges() {
 		if belongs(order.Host) {
-			census.markPurged(order)
+			census.markPurged(order, v.isAmongLeftOut(order))
 		}
 	}
 	return census, nil
@@ -132,10 +132,13 @@ func (v *Investigator) HostNames(ctx context.Context) (hosts []string, areAll bo
 
 // markPurged adds a life of which nothing is left, so that a purge cannot take a
 // host out of an audit of the whole fleet.
-func (c *Census) markPurged(order trust.Purge) {
+func (c *Census) markPurged(order trust.Purge, mayBeLeftOut bool) {
 	i, found := slices.BinarySearchFunc(c.Heads, order, func(h Head, order trust.Purge) int {
 		return chain.Stream{Host: h.Host, Life: h.Life}.Compare(chain.Stream{Host: order.Host, Life: order.Life})
 	})
+	if !found && mayBeLeftOut {
+		return
+	}
 	if !found {
 		c.Heads = slices.Insert(c.Heads, i, Head{Host: order.Host, Life: order.Life, Revoked: true})
 	}

@@ -50,7 +50,8 @@ def was_retired_long_before(life: Life) -> bool:
 def is_long_silent(life: Life) -> bool:
     """R22: whether a life that was running at the window's start would have begun a later epoch than any that is shown."""
     times = [clamp(time) for time in (-2**63, life.clock, life.watch.last_witnessed) if time is not None]
-    return last_shown_epoch(life) == life.position[0] and max(times) + SLACK < life.window.since and life.case.brief.knows_absence
+    shows_its_end = last_shown_epoch(life) == life.position[0] and not life.purges
+    return shows_its_end and max(times) + SLACK < life.window.since and life.case.brief.knows_absence
 
 
 def may_be_backdated(life: Life) -> bool:

@@ -141,13 +141,39 @@ func (l *lifeFold) finishPurged() {
 	if l.isPastWindow() && !l.mayReachPurge {
 		return
 	}
+	if l.hasExpiredBeforeWindow() {
+		return
+	}
 	order := l.purges[0]
 	// The order explains nothing below its epoch. Whatever else is missing is named as usual.
 	restHasExpired := l.hasExpired(order.FromEpoch - 1)
 	if !l.edges.passed && !l.reachesPurge(order) && !restHasExpired {
 		l.finishTail()
 	}
-	l.outcome.findings.add(l.purgedFinding(order.detail()))
+	purged := l.purgedFinding(order.detail())
+
+	// A purge takes only what was saved before the servers refused the life, so it is excused as any revoked life's end is (R22).
+	since, isRevoked := l.revokedWithTailBeforeWindow()
+	if !isRevoked || l.edges.passed {
+		l.outcome.findings.add(purged)
+		return
+	}
+	l.record.revokedSince = since
+	l.record.heldBack = append(l.record.heldBack, purged)
+}
+
+// hasExpiredBeforeWindow reports whether a purged life was cut whole, and that cut and all its purges are dated before the window.
+func (l *lifeFold) hasExpiredBeforeWindow() bool {
+	window := l.params.timeWindow()
+	isLater := func(order PurgeOrder) bool { return order.Ordered.UnixMicro() >= window.Since }
+	hasOldCut := l.isCutWhole() && !l.cut.LacksEnding() && window.HasSince && l.cut.Date.UnixMicro() < window.Since
+	return hasOldCut && !slices.ContainsFunc(l.purges, isLater)
+}
+
+// hasOthersPurge reports whether an order is for another enrollment than the accepted one, which may have been revoked at another time.
+func (l *lifeFold) hasOthersPurge() bool {
+	accepted := l.record.enrollment
+	return accepted != nil && slices.ContainsFunc(l.purges, func(order PurgeOrder) bool { return order.Enrollment != accepted.Digest() })
 }
 
 func (l *lifeFold) purgedFinding(detail string) Finding {

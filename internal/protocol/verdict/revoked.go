@@ -48,7 +48,7 @@ func (f *Fold) Revocations() Revocations { return f.outcome.revocations }
 func (l *lifeFold) revokedWithTailBeforeWindow() (since uint32, isSo bool) {
 	since, isRevoked := l.params.Cluster.RevokedSince(l.params.Question.Host, l.number, l.record.enrollment)
 	endsBeforeWindow := l.params.timeWindow().HasSince && !l.edges.entered
-	return since, isRevoked && endsBeforeWindow && len(l.purges) == 0
+	return since, isRevoked && endsBeforeWindow && !l.hasOthersPurge()
 }
 
 // mayHavePassedBeforeRevocation is revokedWithTailBeforeWindow for a life whose clock has passed the window, with no later checkpoint to refute that (R23).
@@ -110,7 +110,8 @@ func (l *lifeFold) isLongSilent() bool {
 	if witnessedAt, isSaved := l.record.lastReceipts.WitnessedTime(); isSaved {
 		last = max(last, recording.Clamp(witnessedAt))
 	}
-	return l.lastShownEpoch() == l.place.position.Epoch && last+retirementSlack < l.window.Since && !l.params.PredatesAbsence
+	showsItsEnd := l.lastShownEpoch() == l.place.position.Epoch && len(l.purges) == 0
+	return showsItsEnd && last+retirementSlack < l.window.Since && !l.params.PredatesAbsence
 }
 
 // An obedience is what four honest servers are shown to have had before the window.
