@@ -11,8 +11,10 @@ After `expire sign --by-servers-dates` it was `intact`, and a search for the lin
 
 **Fix.** The invariant is that a whole cut's date is one by which the life was over. As the last step of every plan, a life without a clean stop, a purge or a retirement keeps its last epoch, unless a dated sighting from before the cut's date shows it revoked.
 
+The first version of the fix trusted every retirement and purge. The tester's second script showed that to be wrong: a hold dates the cut back to before them. They now count only if they are as old as the cut's final date.
+
 The rebuild could instead have doubted each such cut until another life's receipts excuse it. That would also reach cuts that are signed already. But it changes both verifiers, and it would leave every host that was ever killed and revoked by its key `open` for good, since a cut names no key.
 
 **Cost.** Such a life keeps one epoch for up to a retention longer. A cut that an earlier release has signed with that flag cannot be told from a sound one, so the changelog says what it may hide.
 
-**Tests.** `TestALifeIsCutWholeOnlyIfItIsShownToHaveBeenOverByTheDate` in `internal/protocol/expiry`.
+**Tests.** `TestALifeIsCutWholeOnlyIfItIsShownToHaveBeenOverByTheDate` and `TestAHoldDoesNotDateAWholeCutBackToBeforeTheLifeWasOver` in `internal/protocol/expiry`.

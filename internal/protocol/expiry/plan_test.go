@@ -324,3 +324,36 @@ func TestALifeIsCutWholeOnlyIfItIsShownToHaveBeenOverByTheDate(t *testing.T) {
 		}
 	}
 }
+
+// A hold dates a cut back, perhaps to before the retirement or the purge that let the servers consent to it.
+func TestAHoldDoesNotDateAWholeCutBackToBeforeTheLifeWasOver(t *testing.T) {
+	killed := consentAt(trust.WholeLife)
+	killed.Checkpoint = trust.EndIsOld.AsCheckpoint()
+	purgedAt := func(ordered time.Time) []trust.Purge {
+		return []trust.Purge{{Enrollment: killed.Enrollment, Ordered: ordered}}
+	}
+	heldSince := date.Add(-time.Hour)
+	for name, c := range map[string]struct {
+		cluster trust.Cluster
+		isHeld  bool
+		want    uint32
+	}{
+		"retired":                {trust.Cluster{Registrars: []trust.Registrar{{}}}, false, trust.WholeLife},
+		"retired, and held":      {trust.Cluster{Registrars: []trust.Registrar{{}}}, true, 5},
+		"purged before the hold": {trust.Cluster{Purges: purgedAt(heldSince.Add(-time.Hour))}, true, trust.WholeLife},
+		"purged since":           {trust.Cluster{Purges: purgedAt(date)}, true, 5},
+	} {
+		w := fixture.New()
+		plan := planOf(t, w, answersOf(w, 7, consentAt(5), killed))
+		plan.Cluster = &c.cluster
+		if c.isHeld {
+			plan.Cuts[0].Backdate(plan.Cluster, heldSince)
+		}
+		if err := plan.KeepUndatedEnds(func(func(*expiry.Sighting, error) bool) {}); err != nil {
+			t.Fatal(err)
+		}
+		if len(plan.Cuts) != 1 || plan.Cuts[0].Epoch != c.want {
+			t.Errorf("%s: the cuts are %+v", name, plan.Cuts)
+		}
+	}
+}

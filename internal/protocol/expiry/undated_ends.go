@@ -46,7 +46,12 @@ func (p *Plan) KeepUndatedEnds(sightings Sightings) error {
 }
 
 func (p *Plan) hasUndatedEnd(cut *trust.Cut) bool {
-	_, isPurged := p.Cluster.PurgeOf(cut.Enrollment)
-	hasStopped := trust.EndingIn(cut.Checkpoint) == trust.EndIsStop
-	return cut.Epoch == trust.WholeLife && !hasStopped && !isPurged && !p.Cluster.HasRegistrars()
+	if cut.Epoch != trust.WholeLife || trust.EndingIn(cut.Checkpoint) == trust.EndIsStop {
+		return false
+	}
+	if purge, isPurged := p.Cluster.PurgeOf(cut.Enrollment); isPurged {
+		return purge.Ordered.After(cut.Date)
+	}
+	// The servers have compared a retirement with the plan's date, and not with an earlier one that a hold gave the cut.
+	return !p.Cluster.HasRegistrars() || cut.Date.Before(p.Date)
 }
