@@ -13,10 +13,11 @@ A stop is no blind spot to `search`, so [two plain rotations](bugs/rotations-in-
 
 A start seals `lost`, without a cause, unless:
 
-- the file of the last position still has the log's name, and is unchanged or begins with lines that were read; and
+- the file of the last position still has the log's name, and is unchanged or begins with lines that were read;
+- no link on the way to it has been replaced; and
 - for a pattern, the times at which its folders last changed are those that the spool has.
 
-It also seals `cut` for a log that has come to end in NULs. `continuity.go` has the rule, apart from the search for lines, on which no claim rests any more.
+It also seals `cut` for a log that has come to end in NULs, and `lost` for a flush of journal records that it never saw in memory. `continuity.go` has the rule, apart from the search for lines, on which no claim rests any more.
 
 ## Options
 
@@ -37,13 +38,16 @@ These harmless histories get the finding, since each leaves the same disk as one
 - An empty log gets its first line in a stop. Its twin has had a line before that, and was copied and truncated.
 - A named log is missing at a start.
 - Any file comes or goes in a pattern's folder in a stop, or in the second before a kill.
+- A link on a log's path is made anew in a stop, with the same target.
+- journald leaves the disk and returns to it in a stop, with systemd 256 or later.
 - A writer gives its log a size beforehand in a stop.
 
 A pattern's position has eight more bytes, which 7989df8b passes over. It is spooled once a second while names come and go.
+The position of a log behind a link has 97 bytes, which 7989df8b refuses.
 
 ## What it leaves
 
-A log that is moved away and back, and one that is cut back to what was read and then grows. The files are then those of a log that has only grown.
+A log or a link that is renamed away and back, and one that is cut back to what was read and then grows. The files are then those of a log that has only grown.
 
 ## A wrong guess
 

@@ -76,7 +76,7 @@ func TestWhatComesAndGoesInAPauseIsNotedOnlyIfTheKernelReportsLines(t *testing.T
 	})
 }
 
-// R38. Only a link in the watched folder is reported by the kernel, and only while the emitter runs.
+// R25, R38. A start finds any link replaced. In a pause, the kernel reports only one in the watched folder.
 func TestALinkThatMovesAwayAndBackIsNotedOrInAStatedAbsence(t *testing.T) {
 	t.Parallel()
 	tests := map[string]func(*emitRig){}
@@ -98,7 +98,7 @@ func TestALinkThatMovesAwayAndBackIsNotedOrInAStatedAbsence(t *testing.T) {
 				}
 				start()
 				r.untilSaved(1)
-				want := 0
+				want := 1
 				switch fault {
 				case "stop":
 					r.stop()
@@ -110,9 +110,11 @@ func TestALinkThatMovesAwayAndBackIsNotedOrInAStatedAbsence(t *testing.T) {
 					start()
 				case "pause":
 					r.inALongPause(awayAndBack)
-					if kind == "file" {
-						want = 1
+					if kind == "folder" {
+						want = 0
 					}
+				case "none":
+					want = 0
 				}
 				for _, line := range []string{"second", "third"} { // a further start adds no note
 					r.appendTo(link.followed, line+"\n")

@@ -73,6 +73,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
 | [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
+| [needless-loss-after-a-later-flush.md](needless-loss-after-a-later-flush.md) | An unseen flush of the journal in the middle of a boot reports a loss that is none |
 | [old-evidence-can-get-a-worse-verdict.md](old-evidence-can-get-a-worse-verdict.md) | Old evidence can get a worse verdict than its signer saw |
 | [purge-withholds-the-epoch-before-it.md](purge-withholds-the-epoch-before-it.md) | A purge withholds the unmarked epoch before it |
 | [refusals-lost-in-a-power-cut.md](refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
@@ -458,7 +459,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [narrow-grant-is-not-mentioned.md](narrow-grant-is-not-mentioned.md) | An audit does not say that the grant covers only some hosts |
 | [near-clock-error-is-no-finding.md](near-clock-error-is-no-finding.md) | A clock that was wrong by under two minutes could have no finding |
 | [needless-loss-after-a-flush.md](needless-loss-after-a-flush.md) | A start after a short run and a flush of the journal reported a loss that was none |
-| [needless-loss-after-a-later-flush.md](needless-loss-after-a-later-flush.md) | An unseen flush of the journal in the middle of a boot reports a loss that is none |
 | [needless-loss-after-a-vacuum.md](needless-loss-after-a-vacuum.md) | A vacuum of the journal right after a rotation can report a loss that is none |
 | [needless-question-holds-up-a-rebuild.md](needless-question-holds-up-a-rebuild.md) | A question that was no longer needed was put to a slow liar again |
 | [never-direct-to-slow-servers.md](never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |

@@ -19,4 +19,4 @@ So does a new owner of a link if names in its folder have changed in the same st
 
 **Test.** `TestALinkThatMovesAwayAndBackIsNotedOrInAStatedAbsence` and `TestALinkThatKeepsItsInodeIsNotedOnlyIfItWasSeenAway`.
 
-**Later.** This guess was wrong in a history that looks the same, and [is deleted](../scope-of-files.md). Reports state what they do not cover instead. A link that the kernel reports as replaced is still a finding.
+**Later.** This guess was wrong in a history that looks the same, and [is deleted](../scope-of-files.md). That left a silent loss, so a start again [notes a link that was replaced](../continuity.md). A link that the kernel reports as replaced is still a finding.

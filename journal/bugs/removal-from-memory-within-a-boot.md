@@ -21,4 +21,4 @@ A flush numbers its copies from the last record on the disk.
 
 **Found by** a reading of the journal's reader.
 
-**Later.** This guess was wrong in a history that looks the same, and [is deleted](../scope-of-files.md). Reports state what they do not cover instead.
+**Later.** This guess was wrong in a history that looks the same, and [is deleted](../scope-of-files.md). That left a silent loss, so [it is back](../continuity.md).

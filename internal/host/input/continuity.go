@@ -15,7 +15,7 @@ import (
 // Nobody looks at the logs while the emitter is down, and the kernel keeps no reports. So a start
 // seals a note of loss unless it can show that it has missed nothing (R25):
 //
-//   - of a log: the same file still has the name, and is unchanged or still begins with lines that were read.
+//   - of a log: the same file still has the name, by the same links, and is unchanged or still begins with lines that were read.
 //   - of a pattern: no name has come or gone in its folders.
 //
 // The search for rotated files and copies only recovers lines. No claim rests on what it finds, since
@@ -23,8 +23,31 @@ import (
 
 // A sight is what a path or a pattern was like when the emitter began to read.
 type sight struct {
-	named   map[string]version // by path, if a file had that
-	folders folderTimes        // of a pattern
+	named   map[string]namedFile // by path, if a file had that
+	folders folderTimes          // of a pattern
+}
+
+// A namedFile is the one that a log's path leads to.
+type namedFile struct {
+	version
+	links int64 // see sumOfLinks
+}
+
+func namedFileAt(path string) (named namedFile, hasName bool) {
+	named.version, hasName = versionAt(path)
+	if hasName {
+		named.links, _ = sumOfLinks(path) // after an error the sum is another, which proves nothing
+	}
+	return named, hasName
+}
+
+// rememberLinks comes after a look, at which the head had the log's name.
+func (f *follower) rememberLinks() {
+	if !f.hasLinks {
+		f.head().links = 0
+	} else if sum, err := sumOfLinks(f.path); err == nil {
+		f.head().links = sum
+	}
 }
 
 // A firstSight is empty until it has been taken, which a file system that hangs can put off for ever.
@@ -54,7 +77,7 @@ func (s *Set) takeFirstSights(stop context.Context, host *emitter.Host) {
 func (f *follower) takeFirstSight() {
 	folder := filepath.Dir(f.path)
 	f.visits.watch(folder, folder) // the first look reports a failure
-	seen := &sight{named: map[string]version{}}
+	seen := &sight{named: map[string]namedFile{}}
 	seen.lookAt(f.path, f.visits)
 	f.firstSight.Store(seen)
 }
@@ -67,7 +90,7 @@ func (p *pattern) takeFirstSight(host *emitter.Host) {
 			p.visits.watchWrites(folder)
 		}
 	}
-	seen := &sight{named: map[string]version{}, folders: timesOfFolders(searched, danglingLinks(paths))}
+	seen := &sight{named: map[string]namedFile{}, folders: timesOfFolders(searched, danglingLinks(paths))}
 	for path := range storedSlots(host, p.isMembersPath) {
 		seen.lookAt(path, p.visits)
 	}
@@ -76,20 +99,21 @@ func (p *pattern) takeFirstSight(host *emitter.Host) {
 
 func (s *sight) lookAt(path string, all *visits) {
 	all.watchTarget(path)
-	if named, hasName := versionAt(path); hasName {
+	if named, hasName := namedFileAt(path); hasName {
 		s.named[path] = named
 	}
 }
 
 // isContinuedBy reports whether the file with a log's name is that of the head's position, and could not have been
 // emptied unseen. If lines were read of it, the start checks those. If none were, then only its time can tell.
-func (p position) isContinuedBy(named version) bool {
+func (p position) isContinuedBy(named namedFile) bool {
 	hasLinesToCheck := p.lines > 0 || p.unended
-	return named.fileID == p.fileID && (hasLinesToCheck || named.modified == p.modified)
+	hasSameLinks := p.links == 0 || p.links == named.links
+	return named.fileID == p.fileID && hasSameLinks && (hasLinesToCheck || named.modified == p.modified)
 }
 
 // hasMissedNothing takes the head's position, and the file that has the log's name now, if one has.
-func (f *follower) hasMissedNothing(head position, named version, hasName bool) bool {
+func (f *follower) hasMissedNothing(head position, named namedFile, hasName bool) bool {
 	if f.nameWasOthers {
 		return true // the follower of that file answers for it
 	}
@@ -107,9 +131,9 @@ func (f *follower) hasMissedNothing(head position, named version, hasName bool) 
 
 // noteUnlessContinuous is for a start that has seen nothing else of which to tell.
 func (f *follower) noteUnlessContinuous(head position) {
-	named, hasName := versionAt(f.path)
+	named, hasName := namedFileAt(f.path)
 	if !f.hasMissedNothing(head, named, hasName) {
-		f.note(emitter.SourceLost, chain.NoCause, "the log was rotated or missing while the emitter was down, or was empty and has changed: nothing shows that all its lines are read")
+		f.note(emitter.SourceLost, chain.NoCause, "the log was rotated, relinked or missing while the emitter was down, or was empty and has changed: nothing shows that all its lines are read")
 	}
 }
 

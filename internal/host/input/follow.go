@@ -86,6 +86,7 @@ type follower struct {
 	lastPassedOn version // to the follower of its new name
 
 	target        target
+	hasLinks      bool            // anywhere on its path
 	missedByStart map[fileID]bool // the files of the last run that its search has not found
 	foundByStart  []string        // the paths of moved files, until they are open
 

@@ -5,9 +5,12 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 )
 
 // Whoever may write in a log's folder, or in one above it, can put a link there. The emitter
@@ -46,6 +49,26 @@ func checkOwners(path string, links []unix.Stat_t, fileOwner, emitterUser uint32
 	}
 	return nil
 }
+
+// sumOfLinks changes when a link on a path is replaced, which is the only way to give one another target.
+// It is zero if there is none, and stays as it is if one only gets another owner or a second name.
+func sumOfLinks(path string) (sum int64, _ error) {
+	defer descriptors.Borrow()()
+	_, links, err := walk(path)
+	for _, link := range links {
+		if link.Dev != procDevice() {
+			sum += int64(link.Ino) + link.Mtim.Nano()
+		}
+	}
+	return sum, err
+}
+
+// procDevice is that of /proc, whose links get new inodes and times whenever the kernel has forgotten them.
+var procDevice = sync.OnceValue(func() uint64 {
+	var self unix.Stat_t
+	unix.Stat("/proc/self", &self)
+	return self.Dev
+})
 
 // walk returns the file that an absolute path leads to, and the links on the way.
 // It goes from one open folder to the next, so no link can be swapped in behind a step.

@@ -108,6 +108,7 @@ func (f *follower) learnTarget(named version) {
 	if err != nil {
 		return
 	}
+	f.hasLinks = path != f.path
 	if path == filepath.Join(realPath(filepath.Dir(f.path)), filepath.Base(f.path)) {
 		f.target = target{}
 		return

@@ -83,6 +83,7 @@ func (f *follower) look(now time.Time) error {
 	}
 	f.nameWasOthers = false
 	if hasName {
+		f.rememberLinks()
 		f.passStrangers(all, now)
 		f.noteEmptyCopies(all, now)
 		f.noteCompressedCopies(all)

@@ -109,3 +109,29 @@ func (r *Reader) processOf(about record) int {
 	})
 	return process
 }
+
+// noteUnseenFlush is for a record of journald's own, in case that reports a flush in the middle of a boot. If no
+// number skips around the copies, and their series was never seen in memory, nothing shows whether that had more.
+func (r *Reader) noteUnseenFlush(s *series) {
+	report := s.next
+	copied := r.flushedBefore(report)
+	if copied == 0 || !s.takesFlushes() || report.number <= s.backlogThrough || report.number != s.last().number+1 {
+		return
+	}
+	before, _, isFound := s.lastSuch(func(other record) bool { return other.number+copied < report.number }, anyRecord)
+	if !isFound || before.boot != report.boot || before.number+copied+1 != report.number {
+		return
+	}
+	goesOn := func(read stretch) bool { return read.monotonic > before.monotonic }
+	wasFoundUnread := func(memory *series) bool {
+		return memory.firstUnread.boot == report.boot && memory.firstUnread.monotonic > before.monotonic
+	}
+	wasRead := s.writer.wasReadInMemory(report.boot, goesOn)
+	if r.earlier != nil && r.earlier.cursor.boot == report.boot {
+		firstCopy, _, _ := s.lastSuch(func(other record) bool { return other.number <= before.number+1 }, anyRecord)
+		wasRead = wasRead || r.earlier.cursor.monotonic >= firstCopy.monotonic
+	}
+	if !wasRead && !slices.ContainsFunc(s.writer.series, wasFoundUnread) {
+		r.stream.NoteLoss(chain.NoCause, "journald has kept records in memory unseen: any that were removed before their flush are lost")
+	}
+}

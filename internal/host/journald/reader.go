@@ -231,7 +231,7 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 	next := s.next
 	var entry Entry
 	var machine uint64
-	var namesMachine, isReadable bool
+	var namesMachine, isReadable, isJournaldsOwn bool
 	var refusal error
 	// The runtime keeps track of all that is allocated in here, which is costly. So an ordinary record allocates nothing.
 	seal.Erasing(func() {
@@ -242,6 +242,7 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 		}
 		r.json, isReadable = r.fields.appendEntry(r.json[:0], next)
 		entry = Entry{JSON: r.json, Facility: r.fields.number("SYSLOG_FACILITY"), Severity: r.fields.number("PRIORITY"), User: -1}
+		isJournaldsOwn = string(r.fields.first("_TRANSPORT")) == fromJournald
 		if s.isUpload() {
 			machine, namesMachine = r.fields.machine(next)
 		} else {
@@ -261,6 +262,9 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 		r.stream.Note(chain.SourceDropped, 0, "a record has no room for a readable copy of its text, so a search does not find that")
 	}
 	r.noteGap(s)
+	if isJournaldsOwn {
+		r.noteUnseenFlush(s)
+	}
 	// What has changed in other series must be kept first, since a start would not come here again.
 	if err := r.saveOthers(ctx, s); err != nil {
 		return err

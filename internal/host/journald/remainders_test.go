@@ -98,24 +98,24 @@ func TestABootThatLacksEitherEndOnTheDiskIsNoted(t *testing.T) {
 func TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone(t *testing.T) {
 	moments := unpack(t, "systemd-257")
 	onDisk, inMemory, flushed := moments[2], moments[4], moments[5]
-	numbersOf := func(m moment) (numbers []string) {
+	numbersOf := func(m moment, notes ...string) (numbers []string) {
 		s := newSpool()
 		s.run(t, onDisk.folders())
 		s.entries = nil
 		s.run(t, m.folders())
-		s.expect(t, m, s.messages(t))
+		s.expect(t, m, s.messages(t), notes...)
 		for _, entry := range s.entries {
 			numbers = append(numbers, regexp.MustCompile(`"__SEQNUM":"(\d+)"`).FindStringSubmatch(entry)[1])
 		}
 		return numbers
 	}
-	if originals, copies := numbersOf(inMemory), numbersOf(flushed); originals[0] != "23" || copies[0] != "14" {
+	if originals, copies := numbersOf(inMemory), numbersOf(flushed, lost(0)); originals[0] != "23" || copies[0] != "14" {
 		t.Errorf("the copies have the numbers %v, and may tell of those of the originals, %v", copies, originals)
 	}
 }
 
-// R38. While the emitter is down, journald takes records in memory and flushes two. In one history it had taken a
-// third, whose file was removed first. The disk is the same in both, so neither has a note: the stop is what is known.
+// R25. While the emitter is down, journald takes records in memory and flushes two. In one history it had taken a
+// third, whose file was removed first. The disk is the same in both, so both have a note.
 func TestAnUnseenFlushGetsTheSameAnswerWithOrWithoutARemoval(t *testing.T) {
 	for name, hasRemoval := range map[string]bool{"honest": false, "removed": true} {
 		disk, memory, s := newFolder(t), newFolder(t), newSpool()
@@ -129,7 +129,7 @@ func TestAnUnseenFlushGetsTheSameAnswerWithOrWithoutARemoval(t *testing.T) {
 		}
 		disk.write("system.journal", read.add(1, 4, 6, fromAClient).says(1, 6, "Time spent on flushing to /var/log/journal is 1ms for 2 entries."))
 		s.run(t, folders)
-		s.expect(t, name, append(numbered(1, 3), numbered(4, 6)...))
+		s.expect(t, name, append(numbered(1, 3), numbered(4, 6)...), lost(0))
 	}
 }
 
