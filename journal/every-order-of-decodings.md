@@ -23,16 +23,17 @@ The property test encodes a text by 17 writers: in all 5,220 orders of up to thr
 
 ## When the bound is reached
 
-The views of an entry may take 240 times its size, 64 KiB more, and 64 MiB at most.
+The views of an entry may take 240 times its size, 64 KiB more, and 32 MiB at most. A walk that gets through all views of up to eight steps counts as finished, since no real writers nest deeper.
 
 | Option | Result |
 |---|---|
 | Stop in silence | That is the bug again. |
-| Call the entry a hit | It needs no new verdict, but every search would show a false hit. `tail` does this, since a feed must skip nothing. |
-| **A blind spot with the entry's number, and exit code 5** | Chosen. An indexer leaves that hour to scans. Whoever can log can thus make a search `open`, as he could already with a line that is too long. |
+| Call the entry a hit | It needs no new verdict, but every search would show a false hit. `tail` does this, since a feed must skip nothing, and marks the line. |
+| **A blind spot with the entry's number, and exit code 5** | Chosen. An indexer leaves that hour to scans. Whoever can get a crafted line logged, as by a request to a web server, can thus make the searches of that time `open`. |
 
 ## Wrong guesses
 
+- The first walk went depth first, to save memory, and gave up at 24 steps. An independent tester put 26 `&amp;` into a URL: that hid a plain `%20` beside it, and opened every search. It now goes by the number of steps.
 - We kept JSON's escapes and those of bytes apart. Apache, OpenSSH and Python write both kinds at once, and neither order undoes `C:\\x64 \xc3\xbc`. They are now also undone in one pass.
 - A word such as `C:\temp` has no tab outside JSON's quotes. The property test showed that this rule also spared `C:\u005c`, and then that undoing `\"` adds no quote to count.
 - We hoped to let an index of version 1 still rule hours out for some patterns. But any word can be hidden by an order that it did not try, so it only gives leads.
@@ -43,7 +44,7 @@ The views of an entry may take 240 times its size, 64 KiB more, and 64 MiB at mo
 
 | Entry | Before | Now |
 |---|---|---|
-| Plain | 181 ns | 194 ns |
-| JSON | 257 ns | 285 ns |
+| Plain | 181 ns | 212 ns |
+| JSON | 257 ns | 333 ns |
 | JSON within JSON | 1.6 µs | 1.7 µs |
-| 3 kB with every encoding at eight depths | 0.6 ms | 11 ms, and it is a blind spot |
+| 3 kB with every encoding at eight depths | 0.6 ms | 14 ms, and it is a blind spot |

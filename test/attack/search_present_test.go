@@ -38,6 +38,16 @@ func TestAProofOfAbsenceWaitsUntilAKilledHostDiffersFromAnIdleOne(t *testing.T) 
 		if report.Verdict != rebuild.Open || report.HostsCovered != 1 || report.BlindSpots[0].Host != killed.name {
 			t.Errorf("a host that was just killed gives %s", lines)
 		}
+
+		// This one's last seal proves the window's end, which lies a second before the search.
+		idle.log(t, "stdin", "all is well")
+		time.Sleep(500 * time.Millisecond)
+		idle.crash()
+		alone := asking(since, time.Time{}, "mallory")
+		alone.Hosts = []string{idle.name}
+		if report, lines = ask(t, v, alone); report.Verdict != rebuild.Open {
+			t.Errorf("a host that was killed just after a seal gives %s", lines)
+		}
 	})
 }
 

@@ -18,10 +18,9 @@ type tailEncoder struct {
 }
 
 func (t *tailEncoder) AppendEntry(lines []byte, e *rebuild.Entry) []byte {
-	if !t.filter.Picks(e) {
+	if !t.filter.PickInto(&t.hit, e) {
 		return lines
 	}
-	t.hit.Entry = *e
 	if t.isText {
 		return t.hits.AppendText(lines, &t.hit)
 	}

@@ -15,7 +15,7 @@ import (
 
 const (
 	sayOutsideGrant = "the grant does not cover this host"
-	sayTangled      = "%d entries have too many encodings within one another to try them all, first %d:%d: read those yourself"
+	sayTangled      = "there are too many encodings within one another to try them all, so read entry %d:%d yourself"
 	sayUnlisted     = "fewer than seven servers listed their hosts, so there may be more: try again when more are up"
 )
 
@@ -68,8 +68,8 @@ type hostResult struct {
 	Purges   []rebuild.PurgeOrder `json:"purges,omitempty"`
 	Premises fleet.Premises       `json:"premises,omitempty"`
 
-	tangled  *BlindSpot // of the entries that may match in a view which was not tried
-	sending  span       // see noteSender
+	tangled  []BlindSpot // see addTangled
+	sending  span        // see noteSender
 	hitsPath string
 	hitsKey  scratchKey
 	among    int // how many hosts the search has
@@ -88,12 +88,18 @@ func (h *hostResult) count(e *rebuild.Entry) {
 	h.Entries++
 }
 
-func (h *hostResult) countTangled(e *rebuild.Entry) {
-	if h.tangled == nil {
-		h.tangled = &BlindSpot{Host: h.Host, Kind: rebuild.OpenEnd, Since: e.Time, Life: e.Life, First: e.Seq}
+// addTangled lists an entry that may match in a view which was not tried. The last spot that fits counts all further ones.
+func (h *hostResult) addTangled(e *rebuild.Entry) {
+	if len(h.tangled) < spotsOfAKind(h.among) {
+		spot := BlindSpot{Host: h.Host, Kind: rebuild.OpenEnd, Since: e.Time, Until: e.Time, Life: e.Life, First: e.Seq, Count: 1}
+		spot.Detail = fmt.Sprintf(sayTangled, e.Life, e.Seq)
+		h.tangled = append(h.tangled, spot)
+		return
 	}
-	h.tangled.Since, h.tangled.Until = earlier(h.tangled.Since, e.Time), later(h.tangled.Until, e.Time)
-	h.tangled.Count++
+	last := &h.tangled[len(h.tangled)-1]
+	last.Since, last.Until = earlier(last.Since, e.Time), later(last.Until, e.Time)
+	last.Count++
+	last.Detail = fmt.Sprintf(sayTangled+", and the %d such entries after it", last.Life, last.First, last.Count-1)
 }
 
 // unseen is the result of a host of which nothing could be read.
@@ -218,10 +224,9 @@ func (h *hostResult) conclude(o *order) {
 		whole.Detail = fmt.Sprintf("%d entries match that the host's keys have signed, and that are not valid: 'rebuild --apart' writes them", h.MatchesApart)
 		h.BlindSpots = append(h.BlindSpots, whole)
 	}
-	if h.tangled != nil {
+	if len(h.tangled) > 0 {
 		h.Verdict = h.Verdict.Worse(rebuild.Open)
-		h.tangled.Detail = fmt.Sprintf(sayTangled, h.tangled.Count, h.tangled.Life, h.tangled.First)
-		h.BlindSpots = append(h.BlindSpots, *h.tangled)
+		h.BlindSpots = append(h.BlindSpots, h.tangled...)
 	}
 	if h.LacksServers {
 		h.IsFinal = false

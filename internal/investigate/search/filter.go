@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shardwitness/shardwitness/internal/investigate/search/match"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -26,18 +27,29 @@ func (s *Search) NewFilter() *Filter {
 }
 
 // Picks reports whether an entry is of a wanted source, and may match.
-func (f *Filter) Picks(e *rebuild.Entry) bool {
+func (f *Filter) Picks(e *rebuild.Entry) bool { return f.look(e) != match.No }
+
+// PickInto is Picks, and makes a hit of such an entry.
+func (f *Filter) PickInto(hit *Hit, e *rebuild.Entry) bool {
+	answer := f.look(e)
+	if answer != match.No {
+		hit.Entry, hit.MayNotMatch = *e, answer == match.Unsure
+	}
+	return answer != match.No
+}
+
+func (f *Filter) look(e *rebuild.Entry) match.Answer {
 	s := &f.scanner
 	if !s.isOfAWantedSource(e) {
 		if !s.filtered.hasLeftOut.Load() {
 			s.filtered.hasLeftOut.Store(true)
 		}
-		return false
+		return match.No
 	}
 	for ; f.globsTold < len(s.result.SourcesMet); f.globsTold++ {
 		s.filtered.globsMet.Store(s.result.SourcesMet[f.globsTold], true)
 	}
-	return s.matcher.Matches(e.Data)
+	return s.matcher.Look(e.Data)
 }
 
 // SourcesUnmet returns the globs that no filter has met, if any has left an entry out for its source. Those may be mistyped.

@@ -22,6 +22,8 @@ type Hit struct {
 	IsContext bool
 	// IsAfterStop means that it was sealed soon after a time in which the host was not recording, and may have been logged then.
 	IsAfterStop bool
+	// MayNotMatch means that it has too many views to tell. Only a feed passes those on, so no file of hits has this.
+	MayNotMatch bool
 }
 
 // A file of hits has, for each, its length in four bytes and its encoding.

@@ -33,6 +33,9 @@ func (e *Encoder) AppendJSON(b []byte, h *Hit) []byte {
 	if h.IsAfterStop {
 		b = append(b, `,"sealed_after_stop":true`...)
 	}
+	if h.MayNotMatch {
+		b = append(b, `,"may_not_match":true`...)
+	}
 	return append(b, "}\n"...)
 }
 
@@ -93,6 +96,9 @@ func (e *Encoder) AppendText(b []byte, h *Hit) []byte {
 	}
 	if h.IsAfterStop {
 		b = append(b, " (sealed after a stop)"...)
+	}
+	if h.MayNotMatch {
+		b = append(b, " (may not match)"...)
 	}
 	if e.Parses {
 		b = h.appendRemark(b)

@@ -15,6 +15,8 @@ import (
 // A running host is first searched up to its last seal. Until its next is due, one that was killed since then looks like an
 // idle one. So a search that would say "nothing matches" waits for that seal. Any other has no such claim to make, and does not wait.
 
+const saySilentSince = "the host has sealed nothing since the search began, although that was due"
+
 // awaitsThePresent reports whether an outcome would be a proof of absence that ends before the search began, for some host.
 func (r *run) awaitsThePresent(outcome *Outcome) bool {
 	o := &r.folder.order
@@ -26,7 +28,8 @@ func (r *run) reachThePresent(ctx context.Context, round fleet.Round) error {
 	o := &r.folder.order
 	ends := maps.Clone(o.Ends)
 	maps.DeleteFunc(ends, func(host string, end time.Time) bool { return r.results[host] == nil || !end.Before(o.Until) })
-	if err := r.awaitSeals(ctx, round.Investigator.SomeHosts, setOf(slices.Collect(maps.Keys(ends)))); err != nil {
+	hasRunOn, err := r.awaitSeals(ctx, round.Investigator.SomeHosts, setOf(slices.Collect(maps.Keys(ends))))
+	if err != nil {
 		return err
 	}
 	o.Ends = nil
@@ -35,7 +38,7 @@ func (r *run) reachThePresent(ctx context.Context, round fleet.Round) error {
 	}
 
 	round.Hosts = slices.Sorted(maps.Keys(ends))
-	_, err := round.Visit(ctx, func(ctx context.Context, host string) (*rebuild.Report, error) {
+	_, err = round.Visit(ctx, func(ctx context.Context, host string) (*rebuild.Report, error) {
 		r.mu.Lock()
 		result := r.results[host]
 		r.mu.Unlock()
@@ -55,22 +58,31 @@ func (r *run) reachThePresent(ctx context.Context, round fleet.Round) error {
 		r.results[host] = result
 		return result.brief(), nil
 	})
+	for host := range ends {
+		// Its last seal may have proven the end, which lies a moment before the search.
+		if result := r.results[host]; !hasRunOn[host] && result.Verdict == rebuild.Intact {
+			result.doubtAfter(o.Until, saySilentSince)
+		}
+	}
 	return err
 }
 
-// awaitSeals returns once each of some hosts has sealed something beyond the search's end, has ended, or is overdue.
-func (r *run) awaitSeals(ctx context.Context, take censusTaker, awaited map[string]bool) error {
+// awaitSeals returns once each of some hosts has sealed something beyond the search's end, has ended, or is overdue. It returns the first kind.
+func (r *run) awaitSeals(ctx context.Context, take censusTaker, awaited map[string]bool) (hasRunOn map[string]bool, err error) {
+	hasRunOn = map[string]bool{}
 	began := r.folder.order.Until.Add(beforeLastSeal)
 	for looks := 1; len(awaited) > 0; looks++ {
 		askedAt := time.Now()
 		census, err := take(ctx, func(host string) bool { return awaited[host] })
 		if err != nil {
-			return err
+			return nil, err
 		}
 		awaited = map[string]bool{}
 		for _, head := range census.Heads {
 			isOverdue := askedAt.Sub(earlier(head.Opened, began)) > longestEpoch
-			if !hasEnded(head) && !isOverdue && head.Sealed.Before(began) {
+			if !head.Sealed.Before(began) {
+				hasRunOn[head.Host] = true
+			} else if !hasEnded(head) && !isOverdue {
 				awaited[head.Host] = true
 			}
 		}
@@ -81,10 +93,10 @@ func (r *run) awaitSeals(ctx context.Context, take censusTaker, awaited map[stri
 			r.OnWait(len(awaited))
 		}
 		if err := sleep(ctx, betweenCensuses); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return hasRunOn, nil
 }
 
 // addsNothing reports whether some time of a host is proven, and has no blind spot and no match.

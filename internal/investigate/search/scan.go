@@ -61,7 +61,7 @@ func (s *scanner) take(e rebuild.Entry) error {
 
 	answer := s.matcher.Look(e.Data)
 	if answer == match.Unsure {
-		s.result.countTangled(&e)
+		s.result.addTangled(&e)
 	}
 	switch {
 	case answer == match.Yes:

@@ -232,8 +232,9 @@ func TestOnlyASourceThatAHostHasGivesAProof(t *testing.T) {
 }
 
 func TestAnEntryWithTooManyViewsIsABlindSpot(t *testing.T) {
-	tangled := rebuild.Entry{Host: "h", Life: 1, Seq: 7, Time: began, Data: []byte("x %" + strings.Repeat("25", 100) + "6d")}
-	for pattern, want := range map[string]rebuild.Verdict{"m": rebuild.Open, "x": rebuild.Intact} {
+	tangled := rebuild.Entry{Host: "h", Life: 1, Seq: 7, Time: began, Data: []byte("x %" + strings.Repeat("25", 9) + " &" + strings.Repeat("amp;", 9) +
+		" " + strings.Repeat(`\`, 512) + ` \` + strings.Repeat("134", 9) + " #011 \x1b[0m c=+")}
+	for pattern, want := range map[string]rebuild.Verdict{"q": rebuild.Open, "x": rebuild.Intact} {
 		q := Question{Options: match.Options{Patterns: []string{pattern}}, Conditions: match.Conditions{Not: []string{"z"}}}
 		result := scan(t, q, new(room), tangled)
 		result.conclude(new(order))
@@ -242,8 +243,10 @@ func TestAnEntryWithTooManyViewsIsABlindSpot(t *testing.T) {
 		}
 		search, err := New(q)
 		check(t, err)
-		if !search.NewFilter().Picks(&tangled) {
-			t.Errorf("a feed of %q passes over it", pattern)
+		var hit Hit
+		isPicked := search.NewFilter().PickInto(&hit, &tangled)
+		if line := new(Encoder).AppendJSON(nil, &hit); !isPicked || bytes.Contains(line, []byte(`"may_not_match":true`)) != (want == rebuild.Open) {
+			t.Errorf("a feed of %q has %s", pattern, line)
 		}
 	}
 }

@@ -59,11 +59,17 @@ func bareIndicator(cell string) string {
 		return bare
 	}
 	// Refanging would spoil a path such as C:\Users\.ssh, so Spellings adds that as a second reading.
-	if bare := strings.Trim(cell, aroundAWord); place.MatchString(bare) || place.MatchString(refanged(plainly(bare))) {
+	bare := strings.Trim(fullStop.ReplaceAllString(cell, "$1"), aroundAPlace)
+	if place.MatchString(bare) || place.MatchString(refanged(plainly(bare))) {
 		return bare
 	}
 	return cell
 }
+
+// A path may itself end in dots or a backslash, as /tmp/... does.
+const aroundAPlace = "\"'`<>()[]{},;*•·|^-= "
+
+var fullStop = regexp.MustCompile(`([^./\\ ])\.$`)
 
 // bullets fits what a list puts before an item, as in "- ", "•", "1. ", "(a) " and "- [x] ".
 var bullets = regexp.MustCompile(`^(?:(?:[-*+>–—→o]|\(?(?:\d+(?:\.\d+)?|[A-Za-z]|[ivx]+)[.):]|\[(?:\d+|[ xX*+!-])\])[\s\pZ]+|[•·◦▪▫■□●○‣⁃➢►✓\x{F0B7}\x{F0A7}][\s\pZ]*)+`)

@@ -60,7 +60,7 @@ func Patterns(file io.Reader, reading Reading) (patterns []string, err error) {
 func patternsOfLine(line string, reading Reading) ([]string, error) {
 	isComment := strings.HasPrefix(line, "#") // or it is a pattern, so it is searched for
 	switch {
-	case reading != AsTheyStand && bareComment.MatchString(line):
+	case reading == AsIndicators && ruler.MatchString(line):
 		return nil, nil
 	case reading == AsTheyStand || reading == AsIndicators && isComment:
 		return []string{line}, nil
@@ -72,8 +72,8 @@ func patternsOfLine(line string, reading Reading) ([]string, error) {
 	return patternsOfRow(line)
 }
 
-// bareComment fits the lines of a heading that have no word, and that many entries would match, such as "####". One such as "#4711" may be a pattern.
-var bareComment = regexp.MustCompile(`^#(?:[^\pL\d]\PL*)?$`)
+// ruler fits the lines that only frame a heading, and that many entries would match, such as "#" and "# ---- #".
+var ruler = regexp.MustCompile(`^#[#=*_\s-]*$`)
 
 // patternsOfRow takes a line that is meant as an indicator.
 func patternsOfRow(line string) ([]string, error) {

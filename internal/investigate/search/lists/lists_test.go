@@ -164,10 +164,11 @@ func TestAnItemOfAListIsFoundWhateverItIs(t *testing.T) {
 }
 
 func TestTheBareLinesOfAHeadingAreNoPatterns(t *testing.T) {
-	const file = "########\n#\n# ---- #\n# 2027-01-10 12:00\n#4711\nmallory\n"
-	for _, reading := range []Reading{AsIndicators, AsExpressions} {
-		if patterns, err := Patterns(strings.NewReader(file), reading); err != nil || !slices.Equal(patterns, []string{"#4711", "mallory"}) {
-			t.Errorf("the patterns are %q, %v", patterns, err)
-		}
+	const file = "########\n#\n# ---- #\n#4711\n#!/\n/tmp/...\n/tmp/.\n(/tmp/a).\n"
+	if patterns, err := Patterns(strings.NewReader(file), AsIndicators); err != nil || !slices.Equal(patterns, []string{"#4711", "#!/", "/tmp/...", "/tmp/.", "/tmp/a"}) {
+		t.Errorf("the patterns are %q, %v", patterns, err)
+	}
+	if patterns, err := Patterns(strings.NewReader("#[0-9]+\n#-*\n"), AsExpressions); err != nil || len(patterns) != 2 {
+		t.Errorf("the expressions are %q, %v", patterns, err)
 	}
 }

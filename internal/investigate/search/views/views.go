@@ -6,7 +6,7 @@
 //
 // Nothing in an entry says who wrote it, or in which order. So the entry is a view, and so is whatever any decoder
 // makes of any view. The writers' true order is one of those ways, whatever the others spoil. A wrong guess can thus
-// cause a needless hit, and never a miss. If an entry has too many views to try, the walk says so.
+// cause a needless hit, and never a miss. The walk takes the views with the fewest steps first, and says so if there are too many.
 package views
 
 import (
@@ -20,14 +20,15 @@ const (
 	workForAByte   = 240
 	workForAnEntry = 64 << 10
 	workForAView   = 16
-	// mostWork keeps the longest entry from taking over a second or so.
-	mostWork = 64 << 20
-	// mostSteps from an entry to a view bounds the memory of a walk.
-	mostSteps = 24
+	// mostWork bounds the time and the memory that the longest entry takes.
+	mostWork = 32 << 20
+	// A walk that has tried all views up to sureSteps from the entry has finished, even if the work runs out further on.
+	sureSteps = 8
 
+	arenaSize = 64 << 10
 	// These keep one huge entry from tying up memory for good.
-	largestKeptArena = 1 << 20
-	mostKeptHashes   = 64
+	largestKeptScratch = 1 << 20
+	mostKeptViews      = 64
 )
 
 // An End says why a walk has ended.
@@ -35,7 +36,7 @@ type End int
 
 // The ends.
 const (
-	Finished End = iota // every view was passed on
+	Finished End = iota // every view was passed on, at least up to sureSteps
 	Stopped             // by yield
 	GaveUp              // there are more views than can be tried
 )
@@ -67,20 +68,49 @@ type view struct {
 	mayBeJSON bool
 }
 
-// A memory is used again by later walks, so that those allocate nothing.
+// A memory is used again by later walks, so that most allocate nothing.
 type memory struct {
-	arena []byte              // the views on the way from the entry to the present one
-	seen  map[uint64]struct{} // the hashes of the views so far; empty while the entry is the only one
+	views   []view              // all so far, in the order of their steps
+	seen    map[uint64]struct{} // their hashes; empty while the entry is the only one
+	arena   []byte              // their texts, as far as those fit
+	scratch []byte              // what a decoder has just made
 }
 
-var memories = sync.Pool{New: func() any { return &memory{seen: map[uint64]struct{}{}} }}
+var memories = sync.Pool{New: func() any { return &memory{seen: map[uint64]struct{}{}, arena: make([]byte, 0, arenaSize)} }}
+
+func (m *memory) release() {
+	if cap(m.scratch) > largestKeptScratch || len(m.views) > mostKeptViews {
+		return
+	}
+	clear(m.views)
+	clear(m.seen)
+	m.views, m.arena = m.views[:0], m.arena[:0]
+	memories.Put(m)
+}
+
+// keep returns a copy of a text.
+func (m *memory) keep(text []byte) []byte {
+	start := len(m.arena)
+	if start+len(text) > cap(m.arena) {
+		return bytes.Clone(text)
+	}
+	m.arena = append(m.arena, text...)
+	return m.arena[start:]
+}
+
+// decode returns the text itself if the decoder changes nothing. Any other result is valid until the next call.
+func (m *memory) decode(decode decoder, text []byte) (decoded []byte, isDecoded bool) {
+	if m.scratch, isDecoded = decode(m.scratch[:0], text); !isDecoded {
+		return text, false
+	}
+	return m.scratch, true
+}
 
 // hashSeed is random, so that nobody can write an entry of which one view hides another.
 var hashSeed = maphash.MakeSeed()
 
 type walker struct {
 	*memory
-	entry    view
 	byValue  bool
 	workLeft int
 	end      End
@@ -89,31 +119,28 @@ type walker struct {
 type yielder = func(view []byte) bool
 
 func walk(entry []byte, byValue bool, yield yielder) End {
-	w := walker{memory: memories.Get().(*memory), byValue: byValue, workLeft: min(workForAByte*len(entry)+workForAnEntry, mostWork)}
-	w.entry = view{text: entry, mayBeJSON: bytes.IndexByte(entry, '"') >= 0}
-	w.visit(w.entry, yield)
-	if cap(w.arena) <= largestKeptArena && len(w.seen) <= mostKeptHashes {
-		clear(w.seen)
-		memories.Put(w.memory)
+	if !yield(entry) {
+		return Stopped
+	}
+	w := walker{memory: memories.Get().(*memory), byValue: byValue}
+	defer w.release()
+	w.workLeft = min(workForAByte*len(entry)+workForAnEntry, mostWork)
+	w.views = append(w.views, view{text: entry, mayBeJSON: bytes.IndexByte(entry, '"') >= 0})
+	for next := 0; next < len(w.views); next++ {
+		if !w.expand(w.views[next], yield) {
+			break
+		}
 	}
 	return w.end
 }
 
-// visit passes on a view, and all that can be made of it. Like the other steps of a walk, it reports whether that goes on.
-func (w *walker) visit(v view, yield yielder) (goesOn bool) {
-	w.workLeft -= len(v.text) + workForAView
-	switch {
-	case w.workLeft < 0:
-		w.end = GaveUp
-		return false
-	case !yield(v.text):
-		w.end = Stopped
-		return false
-	case !w.unwrapJSON(v, yield):
+// expand adds the views that are one step from another. Like the other parts of a walk, it reports whether that goes on.
+func (w *walker) expand(v view, yield yielder) (goesOn bool) {
+	if !w.unwrapJSON(v, yield) {
 		return false
 	}
 	for _, decode := range decoders {
-		if !w.visitDecoded(decode, v, yield) {
+		if !w.addDecoded(decode, v, yield) {
 			return false
 		}
 	}
@@ -123,39 +150,35 @@ func (w *walker) visit(v view, yield yielder) (goesOn bool) {
 // unwrapJSON undoes the escapes of all strings at once, so a pattern may reach from one into the next.
 // Python, Java and logfmt have those escapes without JSON's quotes.
 func (w *walker) unwrapJSON(v view, yield yielder) (goesOn bool) {
-	undo := stringEscapesOutsidePaths.undo
-	if v.mayBeJSON {
-		undo = stringEscapes.undo
-		if !w.visitBytes(v, yield) {
-			return false
-		}
+	if !v.mayBeJSON {
+		return w.addDecoded(stringEscapesOutsidePaths.undo, v, yield)
 	}
-	if w.byValue && v.mayBeJSON {
-		if hasStrings, goesOn := w.visitStrings(v, yield); hasStrings {
+	if !w.addBytes(v, yield) {
+		return false
+	}
+	if w.byValue {
+		if hasStrings, goesOn := w.addStrings(v, yield); hasStrings {
 			return goesOn
 		}
 	}
 	v.mayBeJSON = false
-	return w.visitDecoded(undo, v, yield)
+	return w.addDecoded(stringEscapes.undo, v, yield)
 }
 
-func (w *walker) visitBytes(v view, yield yielder) (goesOn bool) {
+func (w *walker) addBytes(v view, yield yielder) (goesOn bool) {
 	for value := range bytesInJSON(v.text) {
-		if !w.visitNew(v.part(value), yield) {
+		if !w.add(v.part(value), yield) {
 			return false
 		}
 	}
 	return true
 }
 
-func (w *walker) visitStrings(v view, yield yielder) (hasStrings, goesOn bool) {
+func (w *walker) addStrings(v view, yield yielder) (hasStrings, goesOn bool) {
 	for written := range stringsInJSON(v.text) {
 		hasStrings = true
-		start := len(w.arena)
 		value, _ := w.decode(stringEscapes.undo, written)
-		goesOn := w.visitNew(v.part(value), yield)
-		w.arena = w.arena[:start]
-		if !goesOn {
+		if !w.add(v.part(value), yield) {
 			return true, false
 		}
 	}
@@ -167,45 +190,38 @@ func (v view) part(value []byte) view {
 	return view{text: value, steps: v.steps + 1, mayBeJSON: bytes.IndexByte(value, '"') >= 0}
 }
 
-func (w *walker) visitDecoded(decode decoder, v view, yield yielder) (goesOn bool) {
-	start := len(w.arena)
+func (w *walker) addDecoded(decode decoder, v view, yield yielder) (goesOn bool) {
 	text, isDecoded := w.decode(decode, v.text)
 	if !isDecoded {
 		return true
 	}
 	hasNewQuotes := bytes.Contains(v.text, []byte(`\"`)) || bytes.Count(text, []byte(`"`)) > bytes.Count(v.text, []byte(`"`))
-	goesOn = w.visitNew(view{text: text, steps: v.steps + 1, mayBeJSON: v.mayBeJSON || hasNewQuotes}, yield)
-	w.arena = w.arena[:start]
-	return goesOn
+	return w.add(view{text: text, steps: v.steps + 1, mayBeJSON: v.mayBeJSON || hasNewQuotes}, yield)
 }
 
-// decode leaves its result in the arena. It returns the text itself if the decoder changes nothing.
-func (w *walker) decode(decode decoder, text []byte) (decoded []byte, isDecoded bool) {
-	start := len(w.arena)
-	extended, isDecoded := decode(w.arena, text)
-	if !isDecoded {
-		w.arena = extended[:start]
-		return text, false
-	}
-	w.arena = extended
-	return extended[start:], true
-}
-
-// visitNew leaves out a view to which another way has led. Most decoders give the same in either order, and that keeps the views few.
-func (w *walker) visitNew(v view, yield yielder) (goesOn bool) {
+// add passes on a view, unless another way has led to it. Most decoders give the same in either order, and that keeps the views few.
+func (w *walker) add(v view, yield yielder) (goesOn bool) {
 	if len(w.seen) == 0 {
-		w.seen[w.entry.hash()] = struct{}{}
+		w.seen[w.views[0].hash()] = struct{}{}
 	}
 	hash := v.hash()
 	if _, isSeen := w.seen[hash]; isSeen {
 		return true
 	}
-	if v.steps > mostSteps {
-		w.end = GaveUp
+	if w.workLeft -= len(v.text) + workForAView; w.workLeft < 0 {
+		if v.steps <= sureSteps {
+			w.end = GaveUp
+		}
 		return false
 	}
+	if !yield(v.text) {
+		w.end = Stopped
+		return false
+	}
+	v.text = w.keep(v.text)
 	w.seen[hash] = struct{}{}
-	return w.visit(v, yield)
+	w.views = append(w.views, v)
+	return true
 }
 
 func (v view) hash() uint64 {

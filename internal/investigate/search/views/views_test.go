@@ -137,3 +137,18 @@ func BenchmarkViews(b *testing.B) {
 		})
 	}
 }
+
+// Anybody can have a web server log such a chain.
+func TestALongChainOfEscapesHidesNoNearerView(t *testing.T) {
+	chains := "&" + strings.Repeat("amp;", 200) + " %" + strings.Repeat("25", 200)
+	for entry, want := range map[string]End{chains: Finished, knotted(): GaveUp} {
+		isFound := false
+		end := Each([]byte(entry+" c=wget%20x"), func(view []byte) bool {
+			isFound = isFound || bytes.Contains(view, []byte("c=wget x"))
+			return true
+		})
+		if !isFound || end != want {
+			t.Errorf("%.40q: the walk ends with %d, and has found the text: %t", entry, end, isFound)
+		}
+	}
+}
