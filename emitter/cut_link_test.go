@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
@@ -91,6 +92,28 @@ func TestAHostBehindACutLinkSavesWithoutRelays(t *testing.T) {
 		w.start(9)
 		check(t, e.Close(w.ctx))
 		w.expect("a", rebuild.Intact, written)
+	})
+}
+
+// Promise 40. One site is down, and two servers of another do not reach each other. All others reach both.
+func TestTwoServersOfOneSiteReachEachOtherThroughAThird(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		w := newWorld(t, "a")
+		var isMended atomic.Bool
+		w.startWith(w.cutOffFrom([]int{3}, &isMended), 2)
+		w.startWith(w.cutOffFrom([]int{2}, &isMended), 3)
+		w.start(0, 1, 4, 5, 6)
+		h := w.open(w.config("a")).Hosts()[0]
+		must(h.Append([]byte("an entry")))(t)
+		time.Sleep(2 * time.Minute)
+		knownbug.Expect(t, "only a third site passes calls on, and only between two others", func(t testing.TB) {
+			if h.Stats().Saved == 0 {
+				t.Error("nothing is saved after two minutes")
+			}
+		})
+
+		isMended.Store(true)
+		eventually(t, "it is saved once the two reach each other", func() bool { return h.Stats().Saved == 1 })
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -117,6 +118,31 @@ func TestAHostGoesOnAfterFourServersHaveLostTheirKeys(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Promises 6 and 38. Never more than one server is down, and no disk is lost.
+func TestEntriesOutlastTheKeysOfSevenServersThatAreLostOneByOne(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		w := up(t, "a")
+		e := w.open(w.config("a"))
+		w.save(e.Hosts()[0], []byte("an early entry"))
+		check(t, e.Close(w.ctx))
+		for server := range 7 {
+			w.stop(server)
+			w.loseKeys(server)
+			w.start(server)
+			time.Sleep(5 * time.Second)
+		}
+		got, report := w.rebuild("a")
+		if len(got) == 0 && report.Verdict == rebuild.Intact {
+			t.Error("the host is intact without its entry")
+		}
+		knownbug.Expect(t, "no epoch's secret is shared anew with a server's new keys", func(t testing.TB) {
+			if len(got) == 0 {
+				t.Errorf("the entry does not come back, and the host is %s", report.Verdict)
+			}
+		})
+	})
 }
 
 // leaveSpoolAndLoseKeys has a run give up in an outage, after which all ten start, some without their old keys.

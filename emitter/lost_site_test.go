@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -21,5 +22,10 @@ func TestWhatIsLostWithTheLargeSiteIsReportedAsDamage(t *testing.T) {
 		if report.Verdict != rebuild.Damaged {
 			t.Errorf("with %d of %d saved entries, the verdict is %s", report.Entries, len(saved), report.Verdict)
 		}
+		knownbug.Expect(t, "nobody keeps the shares of the three that are away", func(t testing.TB) {
+			if int(report.Entries) < len(saved) {
+				t.Errorf("%d of %d saved entries come back", report.Entries, len(saved))
+			}
+		})
 	})
 }

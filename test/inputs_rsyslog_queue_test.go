@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -93,6 +94,11 @@ func TestWhatRsyslogDiscardsCannotBeToldFromWhatWasNeverLogged(t *testing.T) {
 	if !strings.Contains(report, "has dropped without sending it leaves no trace") {
 		t.Errorf("the report is %s", report)
 	}
+	knownbug.ExpectAtTimes(t, "no finding counts what rsyslog has discarded", func(t testing.TB) {
+		if missing := slices.DeleteFunc(want, func(text string) bool { return texts[text] > 0 }); len(missing) > 0 {
+			t.Errorf("%d messages are missing", len(missing))
+		}
+	})
 }
 
 // expectAllAfterAWait starts the emitter late, and waits until its stream has every message.

@@ -14,6 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -346,6 +347,27 @@ func TestARestoredAuthorityCannotTellAForgottenLifeFromNone(t *testing.T) {
 			t.Errorf("the next life is %d (a forgotten one: %v)", next.Life, hasBegunOne)
 		}
 	}
+}
+
+// The second life has never written, so only the file that enroll wrote knows of it, and that is not recalled.
+func TestARestoredAuthorityNeverGivesALifesNameOutAgain(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	first := newLife(t, a, "web")
+	inForce, err := a.Cluster()
+	must(t, err)
+	restore := backUp(t, a)
+	forgotten := newLife(t, a, "web")
+	restore()
+
+	join(t, a, inForce)
+	_, err = a.Recall(first)
+	must(t, err)
+	next := newLife(t, a, "web")
+	knownbug.Expect(t, "a life is named by a number, and not by its keys", func(t testing.TB) {
+		if next.LifeName() == forgotten.LifeName() {
+			t.Errorf("two enrollments are of life %d", next.Life)
+		}
+	})
 }
 
 // An image keeps the files' times too, so nothing on the disk shows that it was put back.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -201,6 +202,11 @@ func TestFourTrueClocksAreEnoughForRepairToGoOn(t *testing.T) {
 		if wrongBy > far+time.Hour {
 			t.Errorf("its date is wrong by %v, which is more than any of the clocks", wrongBy)
 		}
+		knownbug.Expect(t, "a repaired epoch is dated by clocks, and not by its receipts", func(t testing.TB) {
+			if wrongBy > time.Hour {
+				t.Errorf("its date is wrong by %v", wrongBy)
+			}
+		})
 	})
 }
 

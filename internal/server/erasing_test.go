@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -122,6 +123,26 @@ func TestAClearanceHasSevenServersErase(t *testing.T) {
 		b.start(threeAway...)
 		records := append(life.expired, life.kept...)
 		b.expectToLack("after the clearance", len(records), life, records, sevenLeft)
+	})
+}
+
+// Promise 46. The hold was never in force, and publish has said so.
+func TestAHoldOutlastsTheDisksOfAllServersThatHaveIt(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life := b.holdOnThree(func(*cutLife) { b.placeHold(threeAway...) })
+		b.replaceDisks(threeAway...)
+		b.start(threeAway...)
+		b.ready(all...)
+		b.mustPublish(9, life.cut)
+		b.letErase(all...)
+		b.placeHold(all...)
+		time.Sleep(20 * time.Second)
+		erased := b.missing(9, life.Stream(), life.expired)
+		knownbug.Expect(t, "only the authority knows of a hold that all its servers have lost", func(t testing.TB) {
+			if erased > 0 {
+				t.Errorf("a server has erased %d records that are on hold", erased)
+			}
+		})
 	})
 }
 
@@ -291,6 +312,11 @@ func TestAWiderPurgeAfterAMissedClearanceRaisesNoAlarm(t *testing.T) {
 		purge(3)
 		time.Sleep(time.Minute)
 		b.expectNoKnownLack(all[:9]...)
+		knownbug.Expect(t, "a chain is divided only where the purge in force begins", func(t testing.TB) {
+			if !b.isWhole(0) {
+				t.Error("a server that lacks nothing is unconfirmed")
+			}
+		})
 		b.clearWithout(nil)
 		b.expectToClaimAll("after the second clearance", true, all[:9])
 	})

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -138,6 +139,11 @@ func TestAServerWithNoPlaceForASavedRecordStaysUnsettled(t *testing.T) {
 			if b.missing(0, stream, saved) > 0 && status.Unsettled != 1 {
 				t.Errorf("the server lacks a saved record, and says %+v", status)
 			}
+			knownbug.Expect(t, "old rivals keep their places", func(t testing.TB) {
+				if n := b.missing(0, stream, saved); n > 0 {
+					t.Errorf("the server lacks %d saved records", n)
+				}
+			})
 		})
 	}
 }

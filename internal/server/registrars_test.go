@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -266,6 +267,28 @@ func TestAStolenRegistrarBeginsOnlyNextLivesAtItsRate(t *testing.T) {
 		d.writeEpoch(honest)
 		d.skip(oneDay)
 		d.writeEpoch(fourth)
+	})
+}
+
+func TestARestartDoesNotRenewARegistrarsRate(t *testing.T) {
+	withRegistrar(t, func(t *testing.T, d *delegation) {
+		d.amend(func(c *trust.Cluster) { c.Registrars[0].LivesADay = 1 })
+		d.install("web-1")
+		second := d.listed.Enroll("web-2", 1)
+		d.refuses(0, second, wire.CodeLater, "within a day")
+		d.stop(all...)
+		d.start(all...)
+		d.ready(all...)
+
+		conn, _, err := wire.DialFrom(t.Context(), d.machine, d.Cluster, 0, wire.AsEmitter(second.Key, second.Enrollment))
+		if err == nil {
+			conn.Close()
+		}
+		knownbug.Expect(t, "the count of a registrar's lives is kept only in memory", func(t testing.TB) {
+			if err == nil {
+				t.Error("a second life has begun within the day")
+			}
+		})
 	})
 }
 

@@ -48,6 +48,11 @@ func TestAServerThatHoldsAllOfAStreamWithManyHolesIsNotSaidToLackAny(t *testing.
 	for end := time.Now().Add(timeForLists); time.Now().Before(end) && !t.Failed(); time.Sleep(100 * time.Millisecond) {
 		b.expectNoKnownLack(9)
 	}
+	knownbug.ExpectAtTimes(t, "a list has too few stretches for this stream", func(t testing.TB) {
+		if !b.isWhole(9) {
+			t.Error("a server that lacks nothing is unconfirmed")
+		}
+	})
 	if s := b.servers[0]; !server.IsKnownToLack(s.Status(), s.Account(), time.Minute) {
 		t.Errorf("a server that misses its objects says %+v", s.Account())
 	}

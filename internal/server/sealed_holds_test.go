@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -130,6 +131,11 @@ func TestAQuietHoldLeavesServersUnconfirmedAndRaisesNoAlarm(t *testing.T) {
 		b.start(all[1:]...)
 		time.Sleep(time.Minute)
 		b.expectUnconfirmed(all[1:7]...)
+		knownbug.Expect(t, "a sealed hold contests the cuts of every host", func(t testing.TB) {
+			if !b.isWhole(1) {
+				t.Error("a server that lacks nothing is unconfirmed")
+			}
+		})
 
 		b.start(0)
 		b.eventually("the doubt ends with the return of that server", func() bool { return b.isWhole(1) })

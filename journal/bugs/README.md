@@ -7,18 +7,25 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Open, in whole or in part | |
 |---|---|
 | [audit-and-rebuild-differ-before-a-grant.md](audit-and-rebuild-differ-before-a-grant.md) | A host that stopped before a grant's beginning is `open` to a rebuild, and `unbroken` to an audit |
+| [backlog-crawls-by-relays.md](backlog-crawls-by-relays.md) | A backlog of small batches drains slowly by relays |
+| [backlog-takes-an-emitters-memory.md](backlog-takes-an-emitters-memory.md) | An outage's backlog takes an emitter past its documented memory |
 | [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 12 MiB in the time of one save falls behind |
+| [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
+| [dead-hosts-votes-fill-the-room.md](dead-hosts-votes-fill-the-room.md) | Dead hosts' votes fill the servers' room, and living hosts then fall behind |
 | [ended-hold-stops-expiry.md](ended-hold-stops-expiry.md) | A hold that ended before a life began can bring back a week of its expired entries |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
 | [expired-entry-with-a-later-claim.md](expired-entry-with-a-later-claim.md) | An entry that claims a later time expires, and its window has no finding |
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
+| [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
 | [first-growth-overshoots-across-the-world.md](first-growth-overshoots-across-the-world.md) | Repair across the world can overfill a busy link when it begins |
+| [fleet-misses-its-tail.md](fleet-misses-its-tail.md) | The whole fleet's slowest saves miss their target |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
 | [four-new-keys-leave-a-backlog-unproven.md](four-new-keys-leave-a-backlog-unproven.md) | A relay's backlog cannot be proven once four of its signers have new keys |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
+| [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [index-tells-of-hosts-outside-a-grant.md](index-tells-of-hosts-outside-a-grant.md) | A grant that covers an indexer can test words on all hosts of its index |
 | [input-tests-under-overload.md](input-tests-under-overload.md) | Tests of the inputs fail on an overloaded machine |
@@ -26,8 +33,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [liars-get-the-time-of-a-large-share.md](liars-get-the-time-of-a-large-share.md) | Liars get the time that a large share needs on a narrow link |
 | [liars-slow-a-run-of-few-jobs.md](liars-slow-a-run-of-few-jobs.md) | Liars can take a moment at every host of a run with few jobs |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
+| [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [lost-bucket-beside-three-faults.md](lost-bucket-beside-three-faults.md) | A server that has lost its bucket waits on while three peers are faulty |
 | [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
+| [lost-keys-are-never-mended.md](lost-keys-are-never-mended.md) | A server that loses its keys stays a fault for all earlier entries |
+| [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
+| [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
 | [no-start-on-a-disk-that-takes-no-change.md](no-start-on-a-disk-that-takes-no-change.md) | An emitter does not start while its disk refuses even to overwrite |
 | [old-folder-awaits-what-a-hold-came-after.md](old-folder-awaits-what-a-hold-came-after.md) | A server with an old data folder awaits a held host's entries until the release |
@@ -38,40 +49,45 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [promises-without-a-test.md](promises-without-a-test.md) | Some promises and ordinary faults have never been tested |
 | [purged-bytes-can-stay.md](purged-bytes-can-stay.md) | Some purged or expired bytes stay on a disk or in a bucket |
 | [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
+| [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
+| [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
 | [rebuild-waits-for-a-second-account.md](rebuild-waits-for-a-second-account.md) | A rebuild can wait for liars about 40 s longer than it should |
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
+| [restart-forgets-a-backlogs-age.md](restart-forgets-a-backlogs-age.md) | A restarted host forgets how old its backlog is, and blames its relays |
+| [restart-renews-a-registrars-rate.md](restart-renews-a-registrars-rate.md) | A restart forgets how many lives a registrar has begun |
 | [restart-with-many-logs-is-slow.md](restart-with-many-logs-is-slow.md) | A restart takes processor time by the square of the followed logs |
+| [returning-servers-stay-behind.md](returning-servers-stay-behind.md) | Under the whole fleet, servers that return do not catch up |
 | [rewritten-mapped-log-is-not-read.md](rewritten-mapped-log-is-not-read.md) | A mapped log that is rewritten to the same length in a stop is not always read again |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
+| [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
+| [starved-servers-save-nothing.md](starved-servers-save-nothing.md) | Servers with 1% of a core save nothing |
 | [ten-liars-hold-a-rebuild.md](ten-liars-hold-a-rebuild.md) | Ten liars can hold a rebuild for more than a minute |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
+| [untraced-hangs-and-slow-runs.md](untraced-hangs-and-slow-runs.md) | Some hangs and slow runs are not traced |
 | [waits-for-arriving-shares-have-no-bound.md](waits-for-arriving-shares-have-no-bound.md) | A rebuild's waits for shares that do arrive have no bound |
 | [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
+| [wider-purge-after-a-missed-clearance.md](wider-purge-after-a-missed-clearance.md) | A wider purge after a missed clearance unsettles the servers that have erased |
 | [windows-files-are-open-to-others.md](windows-files-are-open-to-others.md) | On Windows, rebuilt entries get the rights of their folder |
 
 | Limits of what can be known | |
 |---|---|
 | [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
 | [boot-without-a-record.md](boot-without-a-record.md) | A boot whose journal stayed in memory, and that the emitter never saw, leaves no finding |
-| [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [frozen-tail-is-incomplete.md](frozen-tail-is-incomplete.md) | A frozen host's unsaved tail is `incomplete` while a server catches up |
-| [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
 | [join-revokes-a-current-life.md](join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [last-journal-record-uploaded-again.md](last-journal-record-uploaded-again.md) | An upload's last journal records can be repeated without a finding |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
-| [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [line-cut-off-unseen.md](line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
 | [log-moved-in-and-removed-unseen.md](log-moved-in-and-removed-unseen.md) | A log can still come and go between two looks without a finding |
 | [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
-| [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
 | [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [needless-loss-after-a-later-flush.md](needless-loss-after-a-later-flush.md) | An unseen flush of the journal in the middle of a boot reports a loss that is none |
 | [old-evidence-can-get-a-worse-verdict.md](old-evidence-can-get-a-worse-verdict.md) | Old evidence can get a worse verdict than its signer saw |
@@ -81,10 +97,11 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
 | [rewritten-lines-are-not-read.md](rewritten-lines-are-not-read.md) | Lines that fit the position of a log that was rewritten during a stop are not read |
-| [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [stale-link-gives-a-finding.md](stale-link-gives-a-finding.md) | A stale link in a pattern can give a needless finding at a start |
+| [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write called entries accepted that were lost |
 | [strays-are-written-apart.md](strays-are-written-apart.md) | A window does not hold the entries that follow a clock which had passed its end |
+| [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who filled the waiting room put off honest hosts' batches |
 | [unfilled-padding-gives-a-finding.md](unfilled-padding-gives-a-finding.md) | A mapped log can get a needless finding when its writer closes it |
 | [unsaved-batch-is-incomplete.md](unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
 
@@ -151,7 +168,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [command-ignores-a-signal.md](command-ignores-a-signal.md) | A command that was stuck did not end on a signal |
 | [containers-late-records.md](containers-late-records.md) | Late records of a container were dropped without a note |
 | [copied-bucket-is-not-read.md](copied-bucket-is-not-read.md) | A server was ready on a copy of its bucket that had holes |
-| [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copied-host-strips-signatures.md](copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
 | [copied-journal-folder.md](copied-journal-folder.md) | A copy of the journal's folder doubled every record |
 | [copied-vote-skips-the-limits.md](copied-vote-skips-the-limits.md) | A record whose vote was copied is stored without any limit |
@@ -437,7 +453,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lowered-cut-is-not-checked-for-a-hold.md](lowered-cut-is-not-checked-for-a-hold.md) | Evidence could lower a cut that no hold had overtaken |
 | [maintenance-page-is-damage.md](maintenance-page-is-damage.md) | A proxy's maintenance page is taken for a damaged object |
 | [many-grants-take-memory.md](many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
-| [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [many-thieves-delay-repair.md](many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [many-thieves-fill-a-relay.md](many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
@@ -569,13 +584,11 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [quiet-hold-misses-a-registrars-host.md](quiet-hold-misses-a-registrars-host.md) | A rebuild called the quietly held entries of a registrar's host expired |
 | [quiet-hold-misses-a-signed-purge.md](quiet-hold-misses-a-signed-purge.md) | A quiet hold did not stop a purge that was signed already |
 | [quiet-hold-misses-signed-orders.md](quiet-hold-misses-signed-orders.md) | A quiet hold reported success while signed orders could still delete what it covered |
-| [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
 | [quiet-log-called-lost.md](quiet-log-called-lost.md) | A quiet log got a false finding at an ordinary rotation |
 | [race-detector-crashes.md](race-detector-crashes.md) | The race detector crashed in tests with a fake clock |
 | [read-only-file-system.md](read-only-file-system.md) | A server does not start on a file system that has turned read-only |
 | [reader-misses-a-replaced-file.md](reader-misses-a-replaced-file.md) | A reader silently leaves out a file that has just been replaced |
 | [ready-behind-useless-relays.md](ready-behind-useless-relays.md) | A host was ready while its relays could save nothing |
-| [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
 | [ready-while-all-is-denied.md](ready-while-all-is-denied.md) | An emitter was ready while the servers denied every offer |
 | [ready-while-its-objects-are-in-the-wrong-place.md](ready-while-its-objects-are-in-the-wrong-place.md) | The guide's cure for a mistyped URL deleted the only copies |
 | [ready-while-the-spool-hangs.md](ready-while-the-spool-hangs.md) | An emitter whose spool hung said that it was ready |
@@ -802,7 +815,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [stop-hidden-by-an-old-clock.md](stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
 | [stop-inside-a-long-line.md](stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
 | [stop-leaves-files-unread.md](stop-leaves-files-unread.md) | A stop left lines of files and journals unread, with exit code 0 and no finding |
-| [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write called entries accepted that were lost |
 | [stop-order-is-not-a-revocation-everywhere.md](stop-order-is-not-a-revocation-everywhere.md) | An exhibit and the watcher do not treat `stop` as a revocation |
 | [stop-put-off.md](stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
 | [stop-resets-queued-requests.md](stop-resets-queued-requests.md) | A stop reset the HTTP requests that the kernel had queued |
@@ -841,7 +853,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file made his rival valid |
 | [thieves-fill-a-relay.md](thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [thieves-fill-the-waiting-room.md](thieves-fill-the-waiting-room.md) | A hundred thieves left an honest host no room to wait for agreement |
-| [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who filled the waiting room put off honest hosts' batches |
 | [three-that-return-slow-each-other.md](three-that-return-slow-each-other.md) | Three servers that return together slow each other's repair |
 | [timeouts-in-a-pause-are-stored-again.md](timeouts-in-a-pause-are-stored-again.md) | A request without a key was stored once for each try |
 | [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
@@ -892,7 +903,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turned a killed host's later windows from open into intact |
 | [whole-rebuild-misses-held-entries.md](whole-rebuild-misses-held-entries.md) | A whole rebuild called held entries deleted, and a narrower one returned them |
 | [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
-| [wider-purge-after-a-missed-clearance.md](wider-purge-after-a-missed-clearance.md) | A wider purge after a missed clearance unsettles the servers that have erased |
 | [window-begins-in-what-is-unsaved.md](window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
 | [window-misses-a-rewritten-log.md](window-misses-a-rewritten-log.md) | A search, a window and `tail` miss a `cut` that the whole rebuild has |
 | [window-without-room.md](window-without-room.md) | A window in which every entry was refused was intact |

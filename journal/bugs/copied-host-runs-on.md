@@ -1,12 +1,18 @@
 # A copy of a running host's memory can crowd out, on new disks, what that host saves next
 
-Fixed. [Nothing is written without agreement](../only-with-agreement.md), so no honest server stores a further rival, and none can take a place.
+Open for old stores. [Nothing is written without agreement](../only-with-agreement.md), so no honest server stores a further rival.
 
-Rivals that were stored before the switch stay. A server whose ten places at one position they have already filled still lacks the saved batch, and says so by staying unsettled.
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** A server whose ten places at one position were filled by a thief's rivals before the switch to agreement never gets the saved batch, and stays unsettled.
+
+**What to do.** Rebuild that host with `--evidence`, and purge its life from that epoch on.
+
+**Shown by.** `TestAServerWithNoPlaceForASavedRecordStaysUnsettled`.
 
 **Tests.** `TestAServerTakesNoWriteBeforeTheSwitchAndSaysWhatToDo`, `TestAThiefGetsNoHonestReceiptOverManyNewDisks` and `TestAServerWithNoPlaceForASavedRecordStaysUnsettled`.
 
-The rest of this page is from when the bug was open, and has the tests' earlier names.
+The rest of this page is from before agreement, and has the tests' earlier names.
 
 **In detail.** With a copy of a running host's memory, and over about ten disk replacements, a thief can crowd out of repair a batch that the host saved after the theft. Revoke a stolen host before replacing disks.
 

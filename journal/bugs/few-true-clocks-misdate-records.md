@@ -1,12 +1,16 @@
 # Records get wrong dates while fewer than five peers tell the true time
 
-Limit. [The limits](../../docs/limits.md#what-cannot-be-told-apart) state it, and its test demands the answer that is true of both histories.
+Open.
+
+**Kind.** A verdict can mislead, or say less than it could.
 
 **Effect.** A server can date records wrongly for good if under five of its peers tell the true time, and its own clock is wrong or five peers are ahead. Grants and expiry go by those dates. While it hears only four peers, and both its clock and the host's are far behind theirs, its repair of that host waits for a fifth.
 
-**Breaks.** 4, 48.
+**What to do.** Mend the servers' clocks before a repair or a refill.
 
 **Shown by.** `TestFourTrueClocksAreEnoughForRepairToGoOn`, and `TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired` for the wait.
+
+**Breaks.** 4, 48.
 
 **Found by** a review.
 

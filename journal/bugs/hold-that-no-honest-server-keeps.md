@@ -1,13 +1,21 @@
 # A hold that no honest server keeps does not stop a deletion that is signed already
 
-Limit. The one false claim is fixed: `hold --quiet` said "The hold is in force" while only the authority's folder had it.
+Open for lost disks, and a limit for liars. The one false claim is fixed: `hold --quiet` said "The hold is in force" while only the authority's folder had it.
+
+**Kind.** Saved entries can be lost.
+
+**Effect.** If a hold has reached fewer than seven servers, and all of those lose their disks, a deletion that was signed before it still erases what it covers. `publish` has then said NOT IN FORCE.
+
+**What to do.** Publish no cut, purge or clearance until `publish` says that the hold is in force.
+
+**Shown by.** `TestAHoldOutlastsTheDisksOfAllServersThatHaveIt`.
 
 **How it shows.** If `publish` has said that a hold is not in force, and all servers that got it lie or lose their disks, cuts and purges from before it still erase what it covers. So does an authority whose disk is put back to before such a hold, and a clearance that was signed before it and is published while its servers are away.
 
 **Fix.** A hold counts once seven servers have it, as an entry does. Promises 46 and 50 now say so, and `hold` always says NOT IN FORCE, since an authority that was put back from an image cannot know that it has signed nothing.
 
 **Tests.** `TestAHoldOnSevenServersOutlastsThreeOfTheirDisks` has the hold that is in force. `quiet-hold-after-a-purge.txtar` and `misspelt-orders.txtar` show that one on fewer servers is never called so.
-The test that was marked demanded that servers keep entries for a hold of which none had any trace, and so two answers for one history.
+The marked test passes only if a server whose peers have new disks waits for a clearance.
 
 **Found by** an independent tester. It is what remains of [a hold on three servers](hold-on-three-servers.md) and of [a forgotten quiet hold](disk-image-forgets-a-quiet-hold.md).
 

@@ -1,9 +1,15 @@
 # A restored authority can give a life's number out again
 
-Limit. [The limits](../../docs/limits.md#what-cannot-be-told-apart) state it, and its tests demand the answer that is true of both histories.
+Open. No rule mends it while lives are named by numbers. Naming them by their keys has not been tried.
+
+**Kind.** Lines can be lost before they are sealed.
 
 **Effect.** A restored authority can give a life's number out again, if `recall` was not given that life's enrollment, or an image of its whole disk was put back. Only one of the two hosts can save.
 The other learns that before it reads any input, unless the servers are out of its reach, or both begin together. It then stops at its first offer, and what it has accepted needs `salvage`.
+
+**What to do.** Keep every enrollment, and give them all to `recall`.
+
+**Shown by.** `TestARestoredAuthorityNeverGivesALifesNameOutAgain`.
 
 **Breaks.** 8, 35.
 

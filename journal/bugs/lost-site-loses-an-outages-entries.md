@@ -1,12 +1,16 @@
 # The loss of the site with four servers loses all that was saved while another site was down
 
-Limit. [The limits](../../docs/limits.md#beyond-the-margin) state it: four destroyed disks are beyond the margin. It is a real loss, and no impossibility. Its test demands that it is reported.
+Open. Four destroyed disks are [beyond the margin](../../docs/limits.md#beyond-the-margin), but it is a real loss, and no impossibility.
 
-**Effect.** If the site with four servers is destroyed, all that was saved while three other servers were down or behind is lost, unless its host still has it and runs again, or a relay that has kept running has it. Four sites avoid this.
+**Kind.** Saved entries can be lost.
 
-**Breaks.** 3, if a destroyed server counts as a crashed one.
+**Effect.** If the site with four servers is destroyed, all that was saved while three other servers were down or behind is lost, unless its host still has it and runs again, or a relay that has kept running has it.
+
+**What to do.** Use four sites, of 3, 3, 3 and 1 servers. After such a loss, keep the relays running, and follow [the runbook](../../docs/runbooks.md#a-site-was-destroyed).
 
 **Shown by.** `TestWhatIsLostWithTheLargeSiteIsReportedAsDamage`.
+
+**Breaks.** 3, if a destroyed server counts as a crashed one.
 
 **Found by** an independent tester.
 

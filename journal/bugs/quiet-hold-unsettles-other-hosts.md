@@ -1,6 +1,14 @@
 # A quiet hold can make servers doubt the expired entries of other hosts
 
-Fixed. The doubt stays, and is now called one.
+Open. The false alarm is fixed, and the doubt stays.
+
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** If three servers miss an expiry and its clearance, and a quiet hold follows, servers that restart while another is down stay `unconfirmed`. Writes and rebuilds work.
+
+**What to do.** Bring the absent server back.
+
+**Shown by.** `TestAQuietHoldLeavesServersUnconfirmedAndRaisesNoAlarm`.
 
 **What it did.** If three servers miss an expiry and its clearance, and a quiet hold follows, servers that later restart while another is down stay unsettled. `status` can then say that saved entries are at risk, although only hosts outside the hold were cut. Writes and rebuilds work. Bring that server back.
 
@@ -20,5 +28,3 @@ The server sees the same in both, for as long as it cannot read the hold. The te
 It tells some already: it names other hosts' earlier purges, and from the next expiry on it names the spared lives. The two histories then differ, and a server could use that.
 
 **Fix.** With [three standings](../three-standings.md), those servers are `unconfirmed` in both histories, and `status` says to wipe no disk. That ends when the absent server is heard.
-
-**Test.** `TestAQuietHoldLeavesServersUnconfirmedAndRaisesNoAlarm`.

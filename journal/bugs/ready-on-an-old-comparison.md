@@ -1,6 +1,14 @@
 # Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute
 
-Fixed, by correcting what was promised.
+Open. What `status` promises is corrected, but why the server missed those batches is not traced.
+
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** In a large fleet under load, a running server can miss batches and stay `ready` for up to two minutes, until its next comparison. `status` prints the time before which its margin holds.
+
+**What to do.** Go by the time that `status` prints, or use `status --wait`.
+
+**Shown by.** No marked test, since it has shown only in a large fleet under load.
 
 **What it did.** In a large fleet under heavy load, `status` without `--wait` can call a server `ready` on a comparison of up to a minute ago, where the limits name 30 s. It shows that age.
 

@@ -1,6 +1,14 @@
 # The documented rsyslog action still lost messages of a burst
 
-Limit. While rsyslog's queue is full and its own disk stalls, it discards a message every two seconds. If that disk is full, it discards all that it would have put there: over 20,000 of 60,000 messages, in three runs of three. No finding says so.
+Open. With a full disk, over 20,000 of 60,000 messages were lost, in three runs of three.
+
+**Kind.** Lines can be lost before they are sealed.
+
+**Effect.** While rsyslog's queue is full and its own disk stalls, it discards a message every two seconds. If that disk is full, it discards all that it would have put there. No finding counts those messages.
+
+**What to do.** Have the emitter read the file or the journal itself.
+
+**Shown by.** `TestWhatRsyslogDiscardsCannotBeToldFromWhatWasNeverLogged`.
 
 These two histories give the emitter the same bytes:
 

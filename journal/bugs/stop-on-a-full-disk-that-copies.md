@@ -1,6 +1,6 @@
 # A stop on a full disk that copies on write called entries accepted that were lost
 
-Fixed.
+Limit. The false count is fixed. The entries are still lost, as [the limits](../../docs/limits.md#beyond-the-margin) say.
 
 **Found by** a review.
 

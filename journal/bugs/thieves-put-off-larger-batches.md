@@ -1,6 +1,6 @@
 # Thieves who filled the waiting room put off honest hosts' batches
 
-Fixed.
+Limit. The room is now shared evenly, and [enough thieves](../../docs/limits.md#saving) still leave each host little of it.
 
 **How it showed.** While stolen hosts filled a server's waiting room, it put off honest batches of over 30 kB. With 512 stolen lives on the smallest server, or 18,000 by default, it put off all. Nothing was lost. Only a test showed it, and it was not tried on the programs.
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -48,6 +49,20 @@ func TestTheGeneratedPagesAreCurrent(t *testing.T) {
 		if read(t, filepath.Join(root, name)) != want {
 			t.Errorf("%s is out of date: run make index", name)
 		}
+	}
+}
+
+func TestMarksAndOpenBugsMustNameEachOther(t *testing.T) {
+	bug := func(shownBy string) []entry { return []entry{{"a.md", []string{"**Shown by.** " + shownBy}}} }
+	marked := map[string]bool{"TestOne": true}
+	if err := errors.Join(checkMarks(bug("`TestOne`."), marked), checkMarks(bug(unmarked+", since it is a speed."), nil)); err != nil {
+		t.Error(err)
+	}
+	if checkMarks(nil, marked) == nil {
+		t.Error("a mark needs no open bug")
+	}
+	if checkMarks(bug("`TestOne`."), nil) == nil {
+		t.Error("an open bug may name a test that has no mark")
 	}
 }
 

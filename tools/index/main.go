@@ -1,5 +1,5 @@
 // Command index writes the pages that are lists of other files: docs/known-issues.md and the journal's
-// two indexes. Run it from the root of the repository.
+// two indexes. It fails if the open bugs and the marked tests disagree. Run it from the root of the repository.
 package main
 
 import (
@@ -68,6 +68,13 @@ func makePages(root string) (map[string]string, error) {
 		if err := checkBug(bug); err != nil {
 			return nil, fmt.Errorf("journal/bugs/%s: %w", bug.name, err)
 		}
+	}
+	marked, err := markedTests(root)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkMarks(inState(bugs, "Open"), marked); err != nil {
+		return nil, err
 	}
 	return map[string]string{
 		"docs/known-issues.md":   knownIssues(inState(bugs, "Open")),
