@@ -18,6 +18,9 @@ is forgotten later costs only the outbox. A relay's session does the same. Besid
 
 The parts of the heap also added up to more than the heap on any server of under about 6 GiB: 376 MiB of 360 on the smallest. Repair now has what the others leave.
 
+**Afterwards.** The flood with the frozen disk ran ten times on a busy machine, with the server in a control group that kills at 512 MiB. None was killed. Eight runs peaked at 404 to 456 MiB.
+In the other two the rig itself failed, once before the flood had begun, so they show nothing.
+
 **Options that lost.**
 
 | Option | Why |
