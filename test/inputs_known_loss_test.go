@@ -52,6 +52,16 @@ func TestALossThatGoesOnIsSealedAsALossEachTime(t *testing.T) {
 			r.stop()
 			expectLossAfter(r, 0)
 		},
+		"device-until-a-stop": func(r *emitRig) {
+			r.appendTo("app.log", "a\n")
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(1)
+			must(r, os.Rename(r.path("app.log"), r.path("app.log.1")))
+			must(r, os.Symlink("/dev/null", r.path("app.log")))
+			r.logged(`(not a regular file)`)
+			r.stop()
+			expectLossAfter(r, 1)
+		},
 		"datagrams-in-a-pause": func(r *emitRig) {
 			r.start("--syslog", "udp://:0")
 			socket := r.send("udp", r.address("syslog udp"), "first")

@@ -132,13 +132,24 @@ func TestClientsThatCloseTheirSendingSideAreToldFromThoseThatHaveGone(t *testing
 }
 
 func TestAKeyWhoseAnswerWasMissedOutlastsThousandsOfOthers(t *testing.T) {
+	t.Parallel()
+	runOnHosts(t, map[string]func(*emitRig){
+		"one-run":   func(r *emitRig) { missAnAnswerBeforeAFlood(r, false) },
+		"restarted": func(r *emitRig) { missAnAnswerBeforeAFlood(r, true) },
+	})
+}
+
+func missAnAnswerBeforeAFlood(r *emitRig, isRestarted bool) {
 	const clients, each = 100, 45
-	r := oneHostRig(t)
 	r.start("--http", ":0")
 	first := r.begin("k", "once")
 	_, err := first.Read(make([]byte, 1))
-	must(t, err)
+	must(r, err)
 	first.Close()
+	if isRestarted {
+		r.stop()
+		r.start("--http", ":0")
+	}
 	var flood sync.WaitGroup
 	for client := range clients {
 		flood.Go(func() {
@@ -149,8 +160,8 @@ func TestAKeyWhoseAnswerWasMissedOutlastsThousandsOfOthers(t *testing.T) {
 	}
 	flood.Wait()
 	r.insist("k", "once")
-	if counts := r.stop(); counts.Accepted != 1+clients*each {
-		t.Errorf("the run has %+v", counts)
+	if counts := r.stop(); counts.SavedThrough != 1+clients*each {
+		r.Errorf("the run has %+v", counts)
 	}
 }
 

@@ -313,11 +313,11 @@ func (f *follower) linesRead() (lines int64) {
 
 // reportTrouble takes what keeps the follower from reading at present, or nil.
 func (f *follower) reportTrouble(trouble error, running bool) {
-	// What is logged to a device is lost. A window that ends in that time is open, and any other has this note.
+	// What is logged to a device is lost. A window that ends in that time is open, and any other has one of these notes.
 	wasNoFile := f.isNoFile
 	f.isNoFile = errors.Is(trouble, errNotRegular)
-	if wasNoFile && !f.isNoFile {
-		f.note(emitter.SourceLost, chain.NoCause, "the log's name has led to no regular file until now, so what was logged there is lost")
+	if wasNoFile != f.isNoFile || f.isNoFile && !running {
+		f.note(emitter.SourceLost, chain.NoCause, "the log's name has led to no regular file, so what was logged there is lost")
 	}
 	if trouble == nil || trouble == errStopped {
 		f.troubledSince, f.complaint = time.Time{}, ""

@@ -100,6 +100,7 @@ func (h *web) run(stop context.Context, out *sink) error {
 	var unread atomic.Int32
 	handle := func(w http.ResponseWriter, r *http.Request) {
 		connOf(r).endUnread()
+		connOf(r).confirmation.Swap(nil).conclude() // a request that has arrived whole does not make its connection active
 		connOf(r).isHandled.Store(true)
 		h.handle(stop, w, r, out)
 		connOf(r).isOver.Store(true)

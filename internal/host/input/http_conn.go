@@ -78,18 +78,19 @@ func (c *requestConn) Close() error {
 	if last == nil {
 		return c.Conn.Close()
 	}
-	conclude := func() error {
+	finish := func() error {
 		awaitReplies(c)
 		if c.owesReply() || hasFailed(c.socket()) {
 			last.isMissed.Store(true)
 		}
+		last.conclude()
 		return c.Conn.Close()
 	}
 	if !c.owesReply() {
-		return conclude()
+		return finish()
 	}
 	c.socket().(*net.TCPConn).CloseWrite() // the client may be reading to the end
-	go conclude()
+	go finish()
 	return nil
 }
 
@@ -133,7 +134,7 @@ func (c *requestConn) hasLeft() bool { return hasLeft(c.Conn) }
 func (c *requestConn) enter(state http.ConnState) {
 	switch state {
 	case http.StateActive:
-		c.confirmation.Store(nil)
+		c.confirmation.Swap(nil).conclude()
 		c.hasBegun.Store(true)
 	case http.StateIdle:
 		c.hasBegun.Store(false)

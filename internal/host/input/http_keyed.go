@@ -27,7 +27,7 @@ type keyedRequest struct {
 	progress
 	isConfirmed    bool
 	isOfEarlierRun bool
-	answer         *confirmation // the last, if this run has confirmed it
+	answer         *confirmation // its last 200, until that is concluded
 }
 
 // keyedRequests is guarded by requestBook.mu.
@@ -137,27 +137,23 @@ func (k *keyedRequests) boundUnconfirmed(out *sink) {
 	}
 }
 
-// boundConfirmed forgets without a note only a request whose client has got its answer, as far as its connection shows.
-func (k *keyedRequests) boundConfirmed(out *sink) {
-	for k.confirmed.size > mostKeys {
-		oldest := k.confirmed.firstToGo()
-		if oldest.answer == nil || !oldest.answer.isMissed.Load() {
-			k.forget(oldest)
-			continue
-		}
-		k.confirmed.remove(oldest)
-		oldest.isConfirmed = false
-		k.unconfirmed.add(oldest)
-		k.changed[oldest.id] = true
+// concludeAnswer takes a request whose client has got its 200, or has missed it and may come again.
+func (k *keyedRequests) concludeAnswer(request *keyedRequest, out *sink) {
+	isMissed := request.answer.isMissed.Load()
+	request.answer = nil
+	if k.byID[request.id] != request || !request.isConfirmed {
+		return
+	}
+	k.changed[request.id] = true
+	if isMissed {
+		k.confirmed.remove(request)
+		request.isConfirmed = false
+		k.unconfirmed.add(request)
 		k.boundUnconfirmed(out)
 	}
 }
 
-func (k *keyedRequests) end(t *try, how outcome, out *sink) {
-	request := t.keyed
-	if how == confirmed {
-		request.answer = t.client.beginConfirmation()
-	}
+func (k *keyedRequests) end(request *keyedRequest, how outcome, out *sink) {
 	if k.byID[request.id] != request || request.isConfirmed {
 		return
 	}
@@ -168,8 +164,9 @@ func (k *keyedRequests) end(t *try, how outcome, out *sink) {
 		k.unconfirmed.remove(request)
 		request.isConfirmed = true
 		k.confirmed.add(request)
-		k.changed[request.id] = true
-		k.boundConfirmed(out)
+		for k.confirmed.size > mostKeys {
+			k.forget(k.confirmed.firstToGo())
+		}
 	}
 }
 
@@ -208,7 +205,7 @@ func (k *keyedRequests) spoolChanges(out *sink) {
 	for id := range k.changed {
 		var position []byte
 		if request := k.byID[id]; request != nil {
-			position = request.progress.appendPosition(nil, request.isConfirmed)
+			position = request.progress.appendPosition(nil, request.isConfirmed && request.answer == nil)
 		}
 		if out.host.SetPosition(id.positionName(), position) != nil {
 			return

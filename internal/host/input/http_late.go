@@ -23,19 +23,26 @@ type confirmation struct {
 	// does that when a client closes with the answer unread, or before that has come.
 	// It is also set if that kernel has not acknowledged the answer.
 	isMissed atomic.Bool
+	// concluded, if not nil, is called when the connection has shown all that it will of that.
+	concluded func()
+}
+
+// conclude may be called on nil.
+func (c *confirmation) conclude() {
+	if c != nil && c.concluded != nil {
+		c.concluded()
+	}
 }
 
 // beginConfirmation comes just before the client is told.
-func (c *requestConn) beginConfirmation() *confirmation {
-	next := new(confirmation)
+func (c *requestConn) beginConfirmation(next *confirmation) {
 	next.isMissed.Store(c.isGone())
 	c.confirmation.Store(next)
-	return next
 }
 
 func (l *lateTries) expect(id requestID, client *requestConn) {
-	c := client.beginConfirmation()
-	c.id = id
+	c := &confirmation{id: id}
+	client.beginConfirmation(c)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	slot := &l.last[l.count%len(l.last)]

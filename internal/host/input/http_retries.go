@@ -100,11 +100,29 @@ func (b *requestBook) end(t *try, how outcome, out *sink) outcome {
 		b.overtake(t)
 	}
 	if t.keyed != nil {
-		b.keyed.end(t, how, out)
+		b.keyed.end(t.keyed, how, out)
+		if how == confirmed {
+			b.watchAnswer(t.keyed, t.client, out)
+		}
 	} else {
 		b.endUnkeyed(t, how, out)
 	}
 	return how
+}
+
+// watchAnswer has a key's position call it confirmed only once its client is known to have got the answer.
+// So whatever ends the run, the next forgets it in silence only then. The caller holds b.mu.
+func (b *requestBook) watchAnswer(request *keyedRequest, client *requestConn, out *sink) {
+	answer := new(confirmation)
+	answer.concluded = func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if request.answer == answer {
+			b.keyed.concludeAnswer(request, out)
+		}
+	}
+	request.answer = answer
+	client.beginConfirmation(answer)
 }
 
 // open reads the keys of earlier runs, unless another listener has done so.
