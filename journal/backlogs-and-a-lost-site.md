@@ -29,7 +29,7 @@
 | One failed read dropped a whole file. | The file rests, and is tried again. |
 | A server that had lost the epoch's key refused it. | [It stores it](bugs/no-expiry-after-four-lost-keys.md). |
 | The limit, the last tenth of the disk, or a failing disk | These stay, and each has a metric. |
-| A relay whose disk stalls until its memory for missed shares is used up | This stays. |
+| Saves waited a second for a silent server's receipt, in a sixteenth of the memory. By arithmetic, 1,000 hosts at the guide's sizing can need more, and the rest was dropped uncounted. | They stop waiting once half of that memory is used. What a stalled disk still costs is counted. |
 | The relay stops. | This stays, with a warning in its log. Named files would need a folder for each relay that outlasts the service, and would leave ciphertext behind. |
 | Four of the seven signers get new keys. | The relay keeps the shares, but [nobody can prove them](bugs/four-new-keys-leave-a-backlog-unproven.md). |
 
@@ -55,7 +55,26 @@ A server never counts a key that it knows to be retired. The five peers' orders 
 | Let neither allowance be earned back while the other is spent | Bounds that at a third, with one more rule. |
 | **Remove the precedence** | Chosen. `precedence.go`, the let-downs, the second's wait after a start and the portion's count of what is left are gone. Both draw on the same grants and the same pacer, so saves still come first. |
 
-Repair now brings some of what a replay would have, at the peers' cost.
+**That costs the saves what a return without a backlog does.** The link's grant is shared evenly among nine peers and the relays, so repair does most of the work, and its makers fill the links of the seven.
+These are single runs of `workloads/three-return.json` with 150 hosts, on the fake clock of `test/scale`. Three servers are away for 15 s. The p99 is 137 ms before their return.
+
+| | The worst second's p99, ms | Seconds with over 250 | Seconds until none says that it is behind |
+|---|---|---|---|
+| With the precedence (7989df8b) | 138 | 0 | 10 |
+| The same, with no replay at all | 452 | 6 | 11 |
+| Without the precedence | 499 | 7 | 13 |
+| **And a fetch that has waited for room looks again at what is lacking** | 508 | 7 | 11 |
+| Without that second look; replays get first twice what they have sent in the last 250 ms, as far as it was new | 388 | 2 | 19 |
+| With the second look, and the same | 424 | 6 | 14 |
+| With the second look, and four times what they have sent in the last second | 260 | 1 | 20 |
+
+The last second of each run is left out, since the hosts stop in it. The last row is [a patch](replays-come-first.patch). It waits for no relay, and junk ends its claim, so it keeps the invariant.
+But it adds five constants, and doubled the time without a margin: the pulls ran ahead of the link, and the total grant fell to a thirtieth. It is where to begin, with a bound on what is pulled and has not come.
+The second row shows that the slow saves are repair's own fault, which the precedence only hid for servers that have a backlog.
+
+A relay also still sends what repair has brought meanwhile. It cannot go by the server's being level, since a server calls itself level without what only three peers have.
+
+The three further receipts take a replayed share from 751 bytes to 765, in `BenchmarkReplay -replay-relays 4 -replay-beats 500`, whose parcels have 50. Smaller parcels pay more.
 
 ## Why absent servers' shares are not kept on other servers
 

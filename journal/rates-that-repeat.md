@@ -24,8 +24,8 @@ The others only needed a fake clock. We put the old bug back for each, and compa
 |---|---|---|---|
 | `TestCatchingUpAsksEachPeerOneQuestionForFiftyHosts` | Parts wait for no company. | not run | Fails, with 248 questions where 60 are allowed. It has 13 without the bug. |
 | `TestRebuildingAllHostsAsksOneQuestionForFifty` | The same. | not run | Fails, with 1,978 where 40 are allowed. It has 13. |
-| `TestOneThiefAndOneLiarCannotStarveRepair` | A visit has no window. | Passes. | Passes. |
-| `TestOneStolenHostDoesNotHoldUpAnothersResending` | All resendings share one window. | Passes, also at 42feac1f. | Passes. |
+| `TestOneThiefAndOneLiarCannotStarveRepair` | A visit has no window. | Passes. | Passed, since repair checks no signature in a marked epoch. With unmarked ones too, it fails: the server is not ready after 66 s, where it takes 27. |
+| `TestOneStolenHostDoesNotHoldUpAnothersResending` | All resendings share one window. | Passes, also at 42feac1f. | Passed, since streams still took turns, which cost only 100 ms. It now allows 50 once the thief has settled in, and fails. It takes 10 without the bug, and 20,000 with one queue as well. |
 | `TestAServerDoesNotWaitForAHostThatHasNothingToResend` | None: the code that waited is gone. | | |
 | `TestThreeLiarsCannotMakeHonestRelaysHangUpOnAHost` | A host has 3,200 offers open, and a relay passes on all refusals. | Fails, 3 of 3. | **Passes, 3 of 3.** |
 

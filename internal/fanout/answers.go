@@ -135,7 +135,7 @@ func (d *dispatcher) countReceipt(r *request, receipt quorum.Receipt, now time.T
 		d.begun.noteSaved(r, now)
 		d.lastSave = now
 		d.lastSaveTook = now.Sub(r.cameAt)
-		d.lateSaves.add(r, now)
+		d.keepLateSave(r, now)
 		d.end(r)
 	}
 }

@@ -42,21 +42,26 @@ func (s *lateSave) memory() int64 {
 // lateSaves has them in the order in which they were saved.
 type lateSaves struct {
 	queue[lateSave]
-	room  int64  // bytes that are still free
+	room  int64 // bytes that are still free
+	used  int64
 	shown []Loan // of those that takeMissed has last returned
 }
 
-// add takes an offer that is about to end as decided. Without room, the batch is left to the servers' repair.
-func (l *lateSaves) add(r *request, now time.Time) {
+// keepLateSave takes an offer that is about to end as decided. Without room, the batch is left to the servers' repair.
+func (d *dispatcher) keepLateSave(r *request, now time.Time) {
+	l := &d.lateSaves
 	if !r.mayBePacked || !r.tally.Saved() {
 		return // it is no marked batch of a relay's, or its receipts are weak
 	}
 	save := lateSave{Missed: Missed{Checkpoint: r.checkpoint, Batch: r.batch, Receipts: r.receipts}, request: r, loan: r.loan, at: now}
-	if save.memory() <= l.room {
-		l.room -= save.memory()
-		l.push(save)
-		r.loan = nil
+	if save.memory() > l.room {
+		d.stats.Unkept += uint64((disperse.Everyone &^ r.acknowledgedBy).Len())
+		return
 	}
+	l.room -= save.memory()
+	l.used += save.memory()
+	l.push(save)
+	r.loan = nil
 }
 
 // takeMissed appends the oldest saves that some server has missed, up to the first that has to be waited for.
@@ -70,11 +75,13 @@ func (d *dispatcher) takeMissed(missed []Missed, now time.Time) []Missed {
 		first := &l.rest()[0]
 		first.By = disperse.Everyone &^ first.request.acknowledgedBy
 		maySignYet := first.By&d.stats.Connected != 0 && now.Sub(first.at) < signsWithin
-		if maySignYet {
+		// A share that is kept in vain costs little. One that finds no room here is not kept at all.
+		if maySignYet && l.used <= l.room {
 			break
 		}
 		save := l.pop()
 		l.room += save.memory()
+		l.used -= save.memory()
 		if save.By == 0 {
 			d.giveUp(save.loan)
 			continue

@@ -52,8 +52,30 @@ func TestServersThatAreAwayAreNotWaitedFor(t *testing.T) {
 	if r := savedBySeven(t, 1<<20, away); len(r.d.takeMissed(nil, r.now)) != 1 {
 		t.Error("the batch is not missed at once")
 	}
-	if r := savedBySeven(t, 1<<10, away); len(r.d.takeMissed(nil, r.now)) != 0 {
-		t.Error("the batch is kept without room")
+	if r := savedBySeven(t, 1<<10, away); len(r.d.takeMissed(nil, r.now)) != 0 || r.d.stats.Unkept != 3 {
+		t.Error("the batch is kept without room, or its loss is not counted")
+	}
+}
+
+// R47. The last three are connected and silent, and a second's saves do not fit into the memory.
+func TestWaitingForLateReceiptsCostsNoMissedShare(t *testing.T) {
+	r := newRig(t)
+	r.d.packs = true
+	r.d.lateSaves.room = 16 << 10
+	h := r.newHost("a")
+	h.offerCheckpoint()
+	const batches = 20
+	missed := 0
+	for range batches {
+		h.offerBatch(100)
+		for server := range disperse.Quorum {
+			r.acknowledge(server, r.write(server)...)
+		}
+		missed += len(r.d.takeMissed(nil, r.now))
+	}
+	r.pass(signsWithin)
+	if missed += len(r.d.takeMissed(nil, r.now)); missed != batches {
+		t.Errorf("%d of %d batches are kept", missed, batches)
 	}
 }
 

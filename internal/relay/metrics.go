@@ -95,5 +95,5 @@ func (r *Relay) Collect(to chan<- prometheus.Metric) {
 	}
 	counter("backlog_replayed_bytes_total", "What servers have pulled of their backlogs.", s.Backlog.Replayed)
 	counter("backlog_dropped_bytes_total", "What was dropped from backlogs, for its age or to make room.", s.Backlog.Dropped)
-	counter("backlog_unwritten_shares_total", "Missed shares that the relay's disk did not take.", s.Backlog.Unwritten)
+	counter("backlog_unwritten_shares_total", "Missed shares that the relay's disk did not take, or not in time.", s.Backlog.Unwritten+s.Unkept)
 }

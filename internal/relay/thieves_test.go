@@ -154,6 +154,13 @@ func TestOneStolenHostDoesNotHoldUpAnothersResending(t *testing.T) {
 				t.Errorf("one share was answered after %v, and taken: %v", took, tookAll)
 			}
 		}
+		// Taking turns alone would pass that. But in a full window, a turn comes only once the server has answered some junk.
+		for range 3 {
+			time.Sleep(5 * time.Second)
+			if took, tookAll := resend(); !tookAll || took > 50*time.Millisecond {
+				t.Errorf("one share has waited for the thief's: it was answered after %v, and taken: %v", took, tookAll)
+			}
+		}
 	})
 }
 

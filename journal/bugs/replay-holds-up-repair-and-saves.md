@@ -12,6 +12,6 @@ Beside the pause for a queue, relays could take two thirds of repair's time.
 
 **Fix.** The precedence is gone: nothing waits for a replay. On the tester's case repair now closes the holes before they come to 64, and the host saves in 0.2 s. The returning server repairs in 2 s.
 
-**Cost.** Repair brings some of what a replay would have: see [the decision](../backlogs-and-a-lost-site.md).
+**Cost.** Repair now brings most of what a replay would have. In the scale model the p99 is up to 508 ms for seven seconds after three servers return, as it is without a backlog, where it stayed at 138: see [the decision](../backlogs-and-a-lost-site.md).
 
 **Test.** `TestARelayThatOnlyClaimsABacklogDelaysNeitherRepairNorResending` in `internal/server`.

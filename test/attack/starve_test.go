@@ -16,9 +16,16 @@ import (
 // A thief has left 64 epochs of badly signed batches. One liar claims them too, and answers fetches
 // of that host late and at too great a length. Server 9 has an empty disk. It must refill another
 // host about as fast as without them, and become ready (R24, R26).
+//
+// Only in an unmarked epoch does repair check those signatures, and so fetch the same batches again and again.
 func TestOneThiefAndOneLiarCannotStarveRepair(t *testing.T) {
+	t.Parallel()
+	underBothRules(t, testOneThiefAndOneLiarCannotStarveRepair)
+}
+
+func testOneThiefAndOneLiarCannotStarveRepair(t *testing.T, r rules) {
 	liar, others := servers(0), everyone&^servers(9)
-	onSimulatedTime(t, marked, liar, func(t *testing.T, s *site) {
+	onSimulatedTime(t, r, liar, func(t *testing.T, s *site) {
 		s.probation = time.Nanosecond
 		thief := s.host("a-thief")
 		large, small := filler(720<<10, 0), filler(disperse.Unit, 0)

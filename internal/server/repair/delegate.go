@@ -153,6 +153,9 @@ func (f *epochFetch) fetchPiece(ctx context.Context, hole chain.Range, holders d
 	}
 	defer v.memory.bytes.Release(int64(room))
 	defer r.throttle.leave(room)
+	if err := f.compareIfReplayed(); err != nil || !f.wanted.Has(hole.First) {
+		return err
+	}
 
 	part := &wire.Fetch{Stream: v.stream, Epochs: chain.Only(f.epoch), Indexes: hole, Want: wire.Made}
 	var held *chain.Checkpoint
