@@ -35,7 +35,8 @@ The views of an entry may take 240 times its size, 64 KiB more, and 32 MiB at mo
 
 - The first walk went depth first, to save memory, and gave up at 24 steps. An independent tester put 26 `&amp;` into a URL: that hid a plain `%20` beside it, and opened every search. It now goes by the number of steps.
 - We kept JSON's escapes and those of bytes apart. Apache, OpenSSH and Python write both kinds at once, and neither order undoes `C:\\x64 \xc3\xbc`. They are now also undone in one pass.
-- A word such as `C:\temp` has no tab outside JSON's quotes. The property test showed that this rule also spared `C:\u005c`, and then that undoing `\"` adds no quote to count.
+- We kept the old rule that a word such as `C:\temp` has no tab outside JSON's quotes, and mended it twice for the property test. An independent tester still lost hits after a lone letter, a colon and a tab.
+  Python's `plan B:\nmallory` looks just like such a path, so the rule is gone, with the state that it needed. `-w emp` now finds `C:\temp`.
 - We hoped to let an index of version 1 still rule hours out for some patterns. But any word can be hidden by an order that it did not try, so it only gives leads.
 
 ## Cost

@@ -8,7 +8,7 @@ Fixed.
 
 **Cause.** A network becomes its addresses as fixed texts, which also match within longer ones. For a pattern that adds hits, and for `--not` it takes true ones away.
 
-**Fix.** Each address of `--not` counts only as a whole word, with or without `-w`.
+**Fix.** Each address of `--not` counts only as a whole word, with or without `-w`. One of IPv6 may have no further group beside it. A name counts only in its own case.
 
 **Cost.** `--not` with both addresses and other texts takes two walks over a hit.
 

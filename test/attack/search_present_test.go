@@ -51,6 +51,23 @@ func TestAProofOfAbsenceWaitsUntilAKilledHostDiffersFromAnIdleOne(t *testing.T) 
 	})
 }
 
+func TestAClockThatIsAheadDoesNotShowThatAHostStillRuns(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		web := s.beginHistory(t, 0).newComputer(t, "web")
+		web.behind = -10 * time.Second
+		web.start(t)
+		time.Sleep(20 * time.Second)
+		web.log(t, "stdin", "all is well")
+		time.Sleep(2 * time.Second)
+		web.crash()
+		v := s.newInvestigator(t)
+		defer v.Close()
+		if report, lines := ask(t, v, asking(time.Now().Add(-5*time.Second), time.Time{}, "mallory")); report.Verdict != rebuild.Open {
+			t.Errorf("a host that was just killed gives %s", lines)
+		}
+	})
+}
+
 func TestAHostThatStaysStoppedIsOpenEvenIfItIsSearchedAlone(t *testing.T) {
 	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
 		web := s.beginHistory(t, 0).newComputer(t, "web")

@@ -68,6 +68,8 @@ type order struct {
 	// resumes an interrupted search goes on with its pass.
 	Pass int `json:"pass,omitzero"`
 
+	// digestByCase is the Digest that the same command had under rules that took every name in its own case.
+	digestByCase string
 	// key is set if nobody has asked to keep the folder. The order, which has the patterns, is not written then.
 	key scratchKey
 }
@@ -121,7 +123,7 @@ func (q *Question) digest(authority string, inventory []string, fromImages bool)
 	digest := sha256.New()
 	fmt.Fprintf(digest, "%s match.Options{Patterns:%#v, AreExpressions:%t, IgnoreCase:%t, WholeWords:%t}", authority, q.Patterns, q.AreExpressions, q.IgnoreCase, q.WholeWords)
 	fmt.Fprintf(digest, " %d %q %q %q", q.Context, q.Hosts, q.Sources, inventory)
-	if slices.ContainsFunc(slices.Concat(q.Patterns, slices.Concat(q.And...), q.Not), q.FoldsName) {
+	if slices.ContainsFunc(slices.Concat(q.Patterns, slices.Concat(q.And...)), q.FoldsName) {
 		fmt.Fprint(digest, " with names in any case")
 	}
 	if !q.Conditions.IsEmpty() {
@@ -146,7 +148,10 @@ func (s *Search) newOrder(round fleet.Round) order {
 	if q.Index != nil {
 		indexer = q.Index.Indexer
 	}
+	byCase := q
+	byCase.NamesInAnyCase = false
 	return order{
+		digestByCase:  byCase.digest(round.Investigator.Authority(), q.Inventory, round.Investigator.ReadsImages()),
 		Digest:        q.digest(round.Investigator.Authority(), q.Inventory, round.Investigator.ReadsImages()),
 		FromImages:    round.Investigator.ReadsImages(),
 		WindowAsTyped: q.WindowAsTyped,
@@ -209,6 +214,9 @@ func openFolder(dir string, wanted order, settle func(*order) error) (*folder, e
 	}
 	f := &folder{dir: dir, lock: lock}
 	err = readJSON(filepath.Join(dir, orderFile), &f.order)
+	if err == nil && f.order.Rules < currentRules && f.order.Digest == wanted.digestByCase {
+		f.order.Digest = wanted.Digest // all its hosts are searched again
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = f.begin(wanted, settle)

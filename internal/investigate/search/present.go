@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -15,7 +16,7 @@ import (
 // A running host is first searched up to its last seal. Until its next is due, one that was killed since then looks like an
 // idle one. So a search that would say "nothing matches" waits for that seal. Any other has no such claim to make, and does not wait.
 
-const saySilentSince = "the host has sealed nothing since the search began, although that was due"
+const saySilentSince = "the host's next seal is overdue, so nothing shows that it ran until the search"
 
 // awaitsThePresent reports whether an outcome would be a proof of absence that ends before the search began, for some host.
 func (r *run) awaitsThePresent(outcome *Outcome) bool {
@@ -27,7 +28,7 @@ func (r *run) awaitsThePresent(outcome *Outcome) bool {
 func (r *run) reachThePresent(ctx context.Context, round fleet.Round) error {
 	o := &r.folder.order
 	ends := maps.Clone(o.Ends)
-	maps.DeleteFunc(ends, func(host string, end time.Time) bool { return r.results[host] == nil || !end.Before(o.Until) })
+	maps.DeleteFunc(ends, func(host string, _ time.Time) bool { return r.results[host] == nil })
 	hasRunOn, err := r.awaitSeals(ctx, round.Investigator.SomeHosts, setOf(slices.Collect(maps.Keys(ends))))
 	if err != nil {
 		return err
@@ -67,10 +68,12 @@ func (r *run) reachThePresent(ctx context.Context, round fleet.Round) error {
 	return err
 }
 
-// awaitSeals returns once each of some hosts has sealed something beyond the search's end, has ended, or is overdue. It returns the first kind.
+// awaitSeals returns once each of some hosts has run on beyond the search's end, has ended, or is overdue. It returns the first kind.
+// Only a new seal, or a stop, shows that a host has run on: a clock that is ahead dates an earlier seal after that end.
 func (r *run) awaitSeals(ctx context.Context, take censusTaker, awaited map[string]bool) (hasRunOn map[string]bool, err error) {
 	hasRunOn = map[string]bool{}
-	began := r.folder.order.Until.Add(beforeLastSeal)
+	searchBegan, waitBegan := r.folder.order.Until.Add(beforeLastSeal), time.Now()
+	firstSeen := map[trust.LifeName]time.Time{}
 	for looks := 1; len(awaited) > 0; looks++ {
 		askedAt := time.Now()
 		census, err := take(ctx, func(host string) bool { return awaited[host] })
@@ -79,8 +82,13 @@ func (r *run) awaitSeals(ctx context.Context, take censusTaker, awaited map[stri
 		}
 		awaited = map[string]bool{}
 		for _, head := range census.Heads {
-			isOverdue := askedAt.Sub(earlier(head.Opened, began)) > longestEpoch
-			if !head.Sealed.Before(began) {
+			life := trust.LifeName{Host: head.Host, Life: head.Life}
+			if _, isKnown := firstSeen[life]; !isKnown {
+				firstSeen[life] = head.Sealed
+			}
+			isNew := head.Sealed.After(firstSeen[life]) || head.Stopped
+			isOverdue := askedAt.Sub(earlier(head.Opened, waitBegan)) > longestEpoch
+			if isNew && !head.Sealed.Before(searchBegan) {
 				hasRunOn[head.Host] = true
 			} else if !hasEnded(head) && !isOverdue {
 				awaited[head.Host] = true
@@ -89,7 +97,7 @@ func (r *run) awaitSeals(ctx context.Context, take censusTaker, awaited map[stri
 		if len(awaited) == 0 {
 			break
 		}
-		if looks == 2 && r.OnWait != nil { // a busy host has sealed again by then
+		if looks == 3 && r.OnWait != nil { // a busy host has sealed again by then
 			r.OnWait(len(awaited))
 		}
 		if err := sleep(ctx, betweenCensuses); err != nil {

@@ -274,3 +274,17 @@ func TestAQuestionKeepsItsDigest(t *testing.T) {
 		t.Errorf("the digest is %s", got)
 	}
 }
+
+func TestAFolderOfEarlierRulesIsTakenUpAlthoughItsNamesNowMatchInAnyCase(t *testing.T) {
+	for rules, isTakenUp := range map[int]bool{currentRules - 1: true, currentRules: false} {
+		dir := t.TempDir()
+		check(t, writeJSON(filepath.Join(dir, orderFile), order{Digest: "by case", Rules: rules}))
+		f, err := openFolder(dir, order{Digest: "in any case", digestByCase: "by case"}, func(*order) error { return nil })
+		if (err == nil) != isTakenUp {
+			t.Fatalf("under the rules %d: %v", rules, err)
+		}
+		if err == nil {
+			f.close()
+		}
+	}
+}

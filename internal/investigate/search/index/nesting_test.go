@@ -123,7 +123,7 @@ var writers = []struct {
 
 // The pieces of a text have what each writer escapes, and what each decoder could mistake for its own.
 var (
-	plainPieces   = []string{`"sh"`, "&&", "> out", "<a>", "müller", "evil😀", "a\tb", "1+1", "50%", "it's", "a=b"}
+	plainPieces   = []string{`"sh"`, "&&", "> out", "<a>", "müller", "evil😀", "a\tb", "B:\tnext", "1+1", "50%", "it's", "a=b"}
 	mistakePieces = []string{`C:\tools\x64\nc.exe`, `D:\logs\2027\new`, `\\srv\users`, "%41", "&amp;", `\u0041`, "c=a+b", "cmd=6120"}
 )
 

@@ -47,7 +47,7 @@ func NewQuery(o match.Options) (*Query, error) {
 
 // keysOf returns keys that an entry has whenever a pattern matches it.
 func keysOf(pattern string, o match.Options) []uint64 {
-	if o.AreExpressions || o.IgnoreCase && match.HasOddCases([]byte(pattern)) {
+	if o.AreExpressions || (o.IgnoreCase || o.FoldsName(pattern)) && match.HasOddCases([]byte(pattern)) {
 		return nil
 	}
 	if !o.WholeWords { // its outer words may be parts of longer ones
@@ -69,8 +69,8 @@ func refusal(patterns []string, o match.Options) error {
 		reason = "it knows no expressions"
 	case !o.WholeWords:
 		reason = "it knows only whole words and addresses, which -w asks for"
-	case o.IgnoreCase && match.HasOddCases([]byte(patterns[0])):
-		reason = "with -i it knows no Turkish i, Kelvin sign or long s"
+	case (o.IgnoreCase || o.FoldsName(patterns[0])) && match.HasOddCases([]byte(patterns[0])):
+		reason = "with -i, or in a domain, it knows no Turkish i, Kelvin sign or long s"
 	}
 	return fmt.Errorf("the index cannot serve %s: %s. Search for such patterns without --index", names, reason)
 }

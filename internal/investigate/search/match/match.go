@@ -30,8 +30,8 @@ type Options struct {
 	NamesInAnyCase bool
 }
 
-// withADomain fits a domain's name, alone or in a URL or a mail address. It is of ASCII, so an index has its keys in every case.
-var withADomain = regexp.MustCompile(`^(?:[A-Za-z]+://)?(?:[\w.+-]*@|\.)?(?:[\w-]+\.)+[A-Za-z][A-Za-z0-9-]+\.?(?:[:/?][!-~]*)?$`)
+// withADomain fits a domain's name, alone or in a URL or a mail address.
+var withADomain = regexp.MustCompile(`^(?:[A-Za-z]+://)?(?:[^\s/@]*@|\.)?(?:[\pL\pM\w-]+\.)+\pL[\pL\pM\d-]+\.?(?:[:/?]\S*)?$`)
 
 // FoldsName reports whether only NamesInAnyCase has a pattern's case ignored.
 func (o Options) FoldsName(pattern string) bool {

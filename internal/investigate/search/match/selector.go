@@ -2,6 +2,7 @@ package match
 
 import (
 	"net/netip"
+	"regexp"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/search/views"
 )
@@ -12,7 +13,7 @@ type Conditions struct {
 	Networks []netip.Prefix
 	// And has, for each text that an entry also needs, the spellings of which one will do.
 	And [][]string
-	// Not rules out the entries that its texts would find as patterns. But an address counts only as a whole word, or 10.0.0.5 would hide 110.0.0.5.
+	// Not rules out the entries that its texts would find as patterns, but see excludedBy.
 	Not []string
 }
 
@@ -43,16 +44,7 @@ func NewSelector(o Options, c Conditions) (s *Selector, err error) {
 		}
 		s.required = append(s.required, required)
 	}
-	addresses := o
-	o.Patterns, addresses.Patterns, addresses.WholeWords = nil, nil, true
-	for _, text := range c.Not {
-		if _, notAnAddress := netip.ParseAddr(text); notAnAddress == nil {
-			addresses.Patterns = append(addresses.Patterns, text)
-		} else {
-			o.Patterns = append(o.Patterns, text)
-		}
-	}
-	for _, texts := range []Options{o, addresses} {
+	for _, texts := range excludedBy(o, c.Not) {
 		if len(texts.Patterns) == 0 {
 			continue
 		}
@@ -63,6 +55,27 @@ func NewSelector(o Options, c Conditions) (s *Selector, err error) {
 		s.excluded = append(s.excluded, excluded)
 	}
 	return s, nil
+}
+
+// excludedBy sorts the texts that rule an entry out by how they are matched. Here a needless match hides a hit,
+// so no name is taken in another case, and no address within a longer one.
+func excludedBy(o Options, texts []string) []Options {
+	o.Patterns, o.NamesInAnyCase = nil, false
+	ofIPv4, ofIPv6 := o, o
+	ofIPv4.WholeWords = true
+	ofIPv6.AreExpressions = true
+	const before, after = `(?:^|[^0-9A-Za-z_:]|(?:^|[^0-9A-Fa-f:]):)`, `(?:$|[^0-9A-Za-z_:]|:(?:$|[^0-9A-Fa-f:]))`
+	for _, text := range texts {
+		switch address, _ := netip.ParseAddr(text); {
+		case address.Is4():
+			ofIPv4.Patterns = append(ofIPv4.Patterns, text)
+		case address.Is6():
+			ofIPv6.Patterns = append(ofIPv6.Patterns, before+regexp.QuoteMeta(text)+after)
+		default:
+			o.Patterns = append(o.Patterns, text)
+		}
+	}
+	return []Options{o, ofIPv4, ofIPv6}
 }
 
 // Matches reports whether an entry may be a hit.

@@ -175,7 +175,7 @@ func BenchmarkNetworks(b *testing.B) {
 }
 
 func TestOnlyANameIsFoundInAnyCase(t *testing.T) {
-	for pattern, want := range map[string]bool{"evil.example": true, "eve@evil.example": true, "http://evil.example/a": true, "evil.example:443": true, "root": false, "/tmp/a.sh": false} {
+	for pattern, want := range map[string]bool{"evil.example": true, "münchen.example": true, "https://u:p@evil.example/": true, "eve@evil.example": true, "http://evil.example/a": true, "evil.example:443": true, "root": false, "/tmp/a.sh": false} {
 		s := selectorOf(t, Options{Patterns: []string{pattern, "other"}, NamesInAnyCase: true}, Conditions{})
 		if s.Matches([]byte("saw "+strings.ToUpper(pattern))) != want || !s.Matches([]byte(pattern)) {
 			t.Errorf("%q in upper case: want %t", pattern, want)
@@ -184,8 +184,9 @@ func TestOnlyANameIsFoundInAnyCase(t *testing.T) {
 }
 
 func TestAnAddressRulesOutNoLongerOne(t *testing.T) {
-	s := selectorOf(t, Options{}, Conditions{Not: []string{"10.0.0.5", "2001:db8::1", "cro"}})
-	for entry, want := range map[string]bool{"from 10.0.0.5:22": false, "from 110.0.0.5": true, "from 10.0.0.55": true, "[2001:db8::1]": false, "2001:db8::1f": true, "cron": false} {
+	s := selectorOf(t, Options{NamesInAnyCase: true}, Conditions{Not: []string{"10.0.0.5", "2001:db8::1", "cro", "update.sh"}})
+	for entry, want := range map[string]bool{"from 10.0.0.5:22": false, "from 110.0.0.5": true, "from 10.0.0.55": true, "[2001:db8::1]": false, "2001:db8::1f": true,
+		"2001:db8::1:5": true, "1:2001:db8::1": true, "host:2001:db8::1: refused": false, "ran Update.sh": true, "cron": false} {
 		if s.Matches([]byte(entry)) != want {
 			t.Errorf("%q: want %t", entry, want)
 		}

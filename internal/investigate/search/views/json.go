@@ -60,29 +60,6 @@ func readCharacterEscape(to, text []byte, at int) ([]byte, int) {
 	return utf8.AppendRune(to[:start], rune(to[start])), first
 }
 
-// stringEscapesOutsidePaths leaves a word such as C:\temp as it is. Whoever had escaped that would have escaped its backslash.
-var stringEscapesOutsidePaths = escaping{'\\', func(to, text []byte, at int) ([]byte, int) {
-	extended, length := readStringEscape(to, text, at)
-	isEscapedBackslash := length > 0 && extended[len(to)] == '\\'
-	if isEscapedBackslash || !isAfterADrive(text, at) {
-		return extended, length
-	}
-	path := text[at:]
-	if end := bytes.IndexAny(path, jsonSpace+`"'`); end >= 0 {
-		path = bytes.TrimRight(path[:end], `\`) // which may escape that quote
-	}
-	return append(to, path...), len(path)
-}}
-
-// isAfterADrive reports whether a place follows a letter that stands alone, and a colon.
-func isAfterADrive(text []byte, at int) bool {
-	if at < len("C:") || text[at-1] != ':' {
-		return false
-	}
-	letter := text[at-2] | 0x20
-	return 'a' <= letter && letter <= 'z' && (at == len("C:") || !isOfAName(text[at-3]))
-}
-
 var shortEscapes = [256]byte{'"': '"', '\'': '\'', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t', 'v': '\v'}
 
 const unitLength = len(`\u00e9`)

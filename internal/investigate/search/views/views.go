@@ -55,7 +55,7 @@ func EachOfValues(entry []byte, yield func(view []byte) bool) End {
 // A decoder appends what a text stands for, and reports whether that differs from the text.
 type decoder func(to, text []byte) (extended []byte, isDecoded bool)
 
-// decoders are all but the one of JSON's escapes, which depends on the way to a view.
+// decoders are all but the one of JSON's escapes, which a walk by values applies to each string.
 var decoders = []decoder{
 	syslogEscapes.undo, byteEscapes.undo, auditFields.undo, colourCodes.undo, xmlEscapes.undo, urlEscapes.undo, undoForm, commandLine,
 }
@@ -64,8 +64,6 @@ var decoders = []decoder{
 type view struct {
 	text  []byte
 	steps int
-	// mayBeJSON is false if it has no quote but those of JSON whose escapes have been undone.
-	mayBeJSON bool
 }
 
 // A memory is used again by later walks, so that most allocate nothing.
@@ -125,7 +123,7 @@ func walk(entry []byte, byValue bool, yield yielder) End {
 	w := walker{memory: memories.Get().(*memory), byValue: byValue}
 	defer w.release()
 	w.workLeft = min(workForAByte*len(entry)+workForAnEntry, mostWork)
-	w.views = append(w.views, view{text: entry, mayBeJSON: bytes.IndexByte(entry, '"') >= 0})
+	w.views = append(w.views, view{text: entry})
 	for next := 0; next < len(w.views); next++ {
 		if !w.expand(w.views[next], yield) {
 			break
@@ -150,24 +148,21 @@ func (w *walker) expand(v view, yield yielder) (goesOn bool) {
 // unwrapJSON undoes the escapes of all strings at once, so a pattern may reach from one into the next.
 // Python, Java and logfmt have those escapes without JSON's quotes.
 func (w *walker) unwrapJSON(v view, yield yielder) (goesOn bool) {
-	if !v.mayBeJSON {
-		return w.addDecoded(stringEscapesOutsidePaths.undo, v, yield)
-	}
-	if !w.addBytes(v, yield) {
+	hasQuote := bytes.IndexByte(v.text, '"') >= 0
+	if hasQuote && !w.addBytes(v, yield) {
 		return false
 	}
-	if w.byValue {
+	if hasQuote && w.byValue {
 		if hasStrings, goesOn := w.addStrings(v, yield); hasStrings {
 			return goesOn
 		}
 	}
-	v.mayBeJSON = false
 	return w.addDecoded(stringEscapes.undo, v, yield)
 }
 
 func (w *walker) addBytes(v view, yield yielder) (goesOn bool) {
 	for value := range bytesInJSON(v.text) {
-		if !w.add(v.part(value), yield) {
+		if !w.add(v.next(value), yield) {
 			return false
 		}
 	}
@@ -178,25 +173,19 @@ func (w *walker) addStrings(v view, yield yielder) (hasStrings, goesOn bool) {
 	for written := range stringsInJSON(v.text) {
 		hasStrings = true
 		value, _ := w.decode(stringEscapes.undo, written)
-		if !w.add(v.part(value), yield) {
+		if !w.add(v.next(value), yield) {
 			return true, false
 		}
 	}
 	return hasStrings, true
 }
 
-// part returns the view of a value that was taken out of v.
-func (v view) part(value []byte) view {
-	return view{text: value, steps: v.steps + 1, mayBeJSON: bytes.IndexByte(value, '"') >= 0}
-}
+// next returns the view of a text that was made of v.
+func (v view) next(text []byte) view { return view{text: text, steps: v.steps + 1} }
 
 func (w *walker) addDecoded(decode decoder, v view, yield yielder) (goesOn bool) {
 	text, isDecoded := w.decode(decode, v.text)
-	if !isDecoded {
-		return true
-	}
-	hasNewQuotes := bytes.Contains(v.text, []byte(`\"`)) || bytes.Count(text, []byte(`"`)) > bytes.Count(v.text, []byte(`"`))
-	return w.add(view{text: text, steps: v.steps + 1, mayBeJSON: v.mayBeJSON || hasNewQuotes}, yield)
+	return !isDecoded || w.add(v.next(text), yield)
 }
 
 // add passes on a view, unless another way has led to it. Most decoders give the same in either order, and that keeps the views few.
@@ -224,10 +213,4 @@ func (w *walker) add(v view, yield yielder) (goesOn bool) {
 	return true
 }
 
-func (v view) hash() uint64 {
-	hash := maphash.Bytes(hashSeed, v.text)
-	if v.mayBeJSON {
-		return ^hash
-	}
-	return hash
-}
+func (v view) hash() uint64 { return maphash.Bytes(hashSeed, v.text) }

@@ -70,7 +70,7 @@ func TestAnEntryHasAViewOfWhatItStandsFor(t *testing.T) {
 
 func TestPlainTextIsItsOnlyView(t *testing.T) {
 	for _, entry := range []string{
-		"", "sshd[812]: Accepted publickey for root from 203.0.113.66", `disk 100% full, ticket #0451, C:\temp, 1+1`,
+		"", "sshd[812]: Accepted publickey for root from 203.0.113.66", `disk 100% full, ticket #0451, C:\Temp, 1+1`,
 		"type=SYSCALL arch=c000003e a0=7ffd1c20 a1=41 pid=1234 auid=4294967295 sha=00FF00FF saddr=1000", `{"a":"b","n":[1,2]}`,
 	} {
 		if all := viewsOf(entry); len(all) != 1 {
