@@ -45,7 +45,7 @@ Four receipts prove agreement only under keys that are in force, so a server fir
 | **Seven receipts under keys that the server takes for current, with five peers** | Chosen. A forger needs seven such keys, of which four were retired while this server and two honest peers heard of none. |
 
 The last rule adds no history in which a false share is stored. Attackers control the network, so whoever has seven of those keys can already pose as six peers, or as the four that repair believes.
-A server never counts a key that it knows to be retired. The five peers' orders are taken too, which is more than repair asks before it stores what four serve.
+A server never counts a key that it knows to be retired. It can obey no cut with five peers, so [it takes only what is too young to be cut](bugs/replay-takes-back-what-was-cut.md).
 
 ## Why nothing waits for a replay
 
@@ -85,6 +85,8 @@ Demanding four receipts from outside each site would let three silent servers st
 
 ## Wrong guesses
 
+- The runbook first allowed three of the site's servers new keys at once. An independent tester lost 400 entries by it: a signer elsewhere had been re-keyed during the absence, which is also just when the six
+  cannot take the backlog alone. The rule counts signers, so the runbook now brings up one server, and waits.
 - We meant to keep the hour, since no cut reaches a relay's disk. The retention serves that purpose as well. It took a second change: a share that is days old must not be dated
   within the last hour, or it could fall outside a grant. The host's own signed time now bounds the date from below.
 - We meant to leave out receipts that cover few records, since a liar can sign each record apart and make a backlog up to three or four times as large. But an honest server with a quick disk

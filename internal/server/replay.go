@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
 	"github.com/shardwitness/shardwitness/internal/server/replay"
@@ -16,8 +15,21 @@ import (
 // way that repair does, and shares repair's turn with the pacer and its room in a commit.
 type replayHolder struct{ repair *holder }
 
-func (h *replayHolder) AwaitCluster(ctx context.Context) (*trust.Cluster, int, error) {
-	return h.repair.server.repairer.AwaitFileAndOrders(ctx, inTouchFor)
+func (h *replayHolder) AwaitTerms(ctx context.Context) (replay.Terms, error) {
+	cluster, followsSix, err := h.repair.server.repairer.AwaitFivePeers(ctx, inTouchFor)
+	if err != nil {
+		return replay.Terms{}, err
+	}
+	if followsSix {
+		return replay.TermsWithSix(cluster), nil
+	}
+	return replay.TermsWithFive(cluster, h.now()), nil
+}
+
+// now is the date that a live offer would get.
+func (h *replayHolder) now() int64 {
+	s := h.repair.server
+	return max(s.now(), s.repairer.TimeOfMostPeers())
 }
 
 func (h *replayHolder) Pay(work budget.Work) { h.repair.payWhenCalm(work) }
@@ -42,7 +54,7 @@ func (h *replayHolder) Lacks(c *chain.Checkpoint, share *chain.Share) bool {
 // Store gathers short runs into chunks, each of which waits for room in a commit.
 func (h *replayHolder) Store(runs []replay.Proven) (added int, isAll bool, err error) {
 	s := h.repair.server
-	now := max(s.now(), s.repairer.TimeOfMostPeers())
+	now := h.now()
 	isAll = true
 	var lastGroup uint64
 	var chunks []ledger.Repaired

@@ -194,22 +194,41 @@ func TestAReplayBringsNothingBackThatWasCut(t *testing.T) {
 	})
 }
 
-// R33. Its peers answer its pings, but its empty disk gets their cuts only with their lists.
-func TestAReplayWaitsForTheCutsThatAServerHasMissed(t *testing.T) {
-	onSimulatedTime(t, func(t *testing.T, b *bench) {
-		relay := b.addRelay()
-		b.start(all[1:]...)
-		b.ready(all[1:]...)
-		h := b.Enroll("web-1", 1)
-		first, old := h.Begin(), h.Batch(chain.Turn, []byte("expired"))
-		for _, server := range all[1:] {
-			b.mustPublish(server, h.CutAt(h.Begin()))
-		}
-		b.restartSilentAbout(wire.KindAskStretches, all[1:]...)
-		b.start(0)
-		b.replay(relay, offers.Replay(0, first, b.vouchers(old.ReceiptHash(true), all[1:8]...), old))
-		b.expectStored("a replay of what was cut", 0)
-	})
+// R33. The server has missed a cut. It cannot obey one while it hears only five peers, and an empty disk gets them only with their lists.
+func TestAServerThatMayHaveMissedACutIsReplayedOnlyWhatIsTooYoungToBeCut(t *testing.T) {
+	for name, hideTheCut := range map[string]func(b *bench){
+		"four are down": func(b *bench) { b.stop(all[6:]...) },
+		"no list comes": func(b *bench) { b.restartSilentAbout(wire.KindAskStretches, all[1:]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				b.amendBeforeStart(func(c *trust.Cluster) { c.RetentionDays = 1 })
+				relay := b.addRelay()
+				bySeven := func(c *chain.Checkpoint, batch *chain.Batch) []byte {
+					return offers.Replay(0, c, b.vouchers(batch.ReceiptHash(true), all[1:8]...), batch)
+				}
+				h := b.Enroll("web-1", 1)
+				first, old := h.Begin(), h.Batch(chain.Turn, []byte("expired"))
+				expired := bySeven(first, old)
+				time.Sleep(b.Cluster.Retention())
+				h.Now = time.Now().UnixMicro()
+				second, young := h.Begin(), h.Batch(chain.More, []byte("kept"), []byte("too"))
+				b.start(all[1:]...)
+				b.ready(all[1:]...)
+				for _, server := range all[1:] {
+					b.mustPublish(server, h.CutAt(second))
+				}
+				hideTheCut(b)
+				b.start(0)
+
+				b.replay(relay, expired)
+				b.replay(relay, bySeven(first, old))
+				b.expectStored("a replay of what was cut, with old receipts and with new ones", 0)
+				b.replay(relay, bySeven(second, young))
+				b.expectStored("a replay of what is young", 2)
+			})
+		})
+	}
 }
 
 // R47. A site of four is gone.

@@ -4,9 +4,9 @@ Open.
 
 **Kind.** Saved entries can be lost.
 
-**Effect.** After a site of four is destroyed, entries that only three servers and a relay's backlog still have do not come back if all four get new keys before any absent server has stored that backlog.
+**Effect.** After a site of four is destroyed, entries that only three servers and a relay's backlog still have do not come back if four of their seven signers get new keys before any absent server has stored that backlog.
 
-**What to do.** Follow the runbook "A site was destroyed", which gives the fourth server its keys last. Four sites avoid this.
+**What to do.** Follow the runbook "A site was destroyed", which re-keys at most one server until the backlogs are stored. Four sites avoid this.
 
 **Shown by.** `TestARelaysBacklogOutlastsFourOfItsSignersKeys`.
 

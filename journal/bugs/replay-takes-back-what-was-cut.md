@@ -8,8 +8,12 @@ Fixed.
 
 **Cause.** A replay waited for six peers' cluster files, and cuts are not in those. The shares were also dated within the last hour, so their segment did not look old enough to be erased.
 
-**Fix.** A peer counts for a replay only once its orders have been taken, and until it is next out of touch. The gate of live offers would not do: it is passed once for each start, and so not again after a pause. An old share now keeps its date.
+**Fix.** A server stores what is old enough to be cut only while it has six peers' orders, taken since each was last out of touch. The gate of live offers would not do: it is passed once for each start, and so not again after a pause.
+An old share now keeps its date.
 
-**Cost.** On an empty disk, and after a cut link, a replay begins only after the peers' lists.
+*Wrong guess:* that five peers' orders would do for the six that a lost site leaves. An independent tester showed that a server obeys no cut until it hears six, so one missed expiry kept every backlog out.
+Without the orders it now stores what is under half a retention old, by its receipts and by its checkpoint. Receipts alone would not do, since a relay can have an old record signed for again.
 
-**Test.** `TestAReplayWaitsForTheCutsThatAServerHasMissed` and `TestAReplayedShareIsDatedByItsReceiptsAsFarAsItsHostBearsThemOut` in `internal/server`.
+**Cost.** Until it has those orders, a server checks seven signatures in place of four.
+
+**Test.** `TestAServerThatMayHaveMissedACutIsReplayedOnlyWhatIsTooYoungToBeCut` and `TestAReplayedShareIsDatedByItsReceiptsAsFarAsItsHostBearsThemOut` in `internal/server`.

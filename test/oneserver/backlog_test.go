@@ -85,11 +85,14 @@ func (e *relay) replay(ctx context.Context, kept *keptAbsence, taken *takenShare
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	for _, p := range kept.portions {
-		_, err := relayBacklog.Offer(conn, p.frames)
+		isAllStored, err := relayBacklog.Offer(conn, p.frames)
 		if ctx.Err() != nil {
 			return
 		}
 		must(err)
+		if !isAllStored {
+			continue
+		}
 		now := min(int(time.Since(taken.began)/slice), len(taken.slices)-1)
 		taken.slices[now].replayed.Add(int64(p.entries))
 	}

@@ -162,17 +162,7 @@ func (v *Vouched) count(commit *chain.Commit) {
 	v.signers = v.signers.With(server)
 }
 
-// SignersNeeded returns how many receipts show a server that a record was agreed, given how many peers' cluster files
-// and orders it has. If it has too few, no number does.
-func SignersNeeded(peers int) (signers int, isPossible bool) {
-	const six = disperse.Quorum - 1
-	if peers >= six {
-		return disperse.Needed, true
-	}
-	return disperse.Quorum, peers == six-1
-}
-
-// CheckVouchers returns what some vouchers show of each of some marked batches. SignersNeeded gives the number needed.
+// CheckVouchers returns what some vouchers show of each of some marked batches. It needs four signers, or seven: see above.
 //
 // The caller must have computed the names itself, from the shares. A weak receipt (R52) is for
 // another hash, and so does not count. A voucher that fails costs only the names that needed it.

@@ -43,16 +43,6 @@ func TestFourDifferentSignersShowAgreementAndNoFewer(t *testing.T) {
 }
 
 // R47.
-func TestFourSignersTakeSixPeersAndSevenTakeFive(t *testing.T) {
-	for peers, want := range []int{0, 0, 0, 0, 0, 7, 4, 4, 4, 4} {
-		signers, isPossible := quorum.SignersNeeded(peers)
-		if isPossible != (want > 0) || isPossible && signers != want {
-			t.Errorf("with %d peers, the answer is %d and %v", peers, signers, isPossible)
-		}
-	}
-}
-
-// R47.
 func TestVouchersOutlastTheKeysOfAnyThreeSigners(t *testing.T) {
 	w := fixture.New()
 	names := []chain.Hash{{1}}

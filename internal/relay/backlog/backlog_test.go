@@ -173,8 +173,8 @@ func (r *rig) Queue() time.Duration {
 	return r.queue
 }
 
-func (r *rig) AwaitCluster(context.Context) (*trust.Cluster, int, error) {
-	return r.Cluster, disperse.Needed, nil
+func (r *rig) AwaitTerms(context.Context) (replay.Terms, error) {
+	return replay.TermsWithSix(r.Cluster), nil
 }
 
 func (r *rig) Pay(budget.Work)         {}

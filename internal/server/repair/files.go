@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -160,18 +159,17 @@ func (r *Repairer) RecentFiles(within time.Duration) (files []*trust.Cluster, is
 	return r.client.Known().All(), isInTouch
 }
 
-// AwaitFileAndOrders returns the newest cluster file, and how many receipts prove a replayed share under it (R47).
-// It waits until there is such a number. Only those peers count whose files were heard within some time,
-// and whose orders have been taken since they were last out of touch.
-func (r *Repairer) AwaitFileAndOrders(ctx context.Context, within time.Duration) (cluster *trust.Cluster, signers int, err error) {
+// AwaitFivePeers returns the newest cluster file, once that includes what five peers have had within some time (R47).
+// It also says whether there are six of them whose orders have been taken since they were last out of touch.
+func (r *Repairer) AwaitFivePeers(ctx context.Context, within time.Duration) (cluster *trust.Cluster, followsSix bool, err error) {
 	for {
-		heard := r.files.fresh(within) & r.followed.peers()
-		signers, isPossible := quorum.SignersNeeded(heard.Len())
-		if isPossible {
-			return r.client.Cluster(), signers, nil
+		heard := r.files.fresh(within)
+		if heard.Len() >= catchup.Witnesses-1 {
+			followed := heard & r.followed.peers()
+			return r.client.Cluster(), followed.Len() >= catchup.Witnesses, nil
 		}
 		if !sleep(ctx, heartbeat) {
-			return nil, 0, ctx.Err()
+			return nil, false, ctx.Err()
 		}
 	}
 }

@@ -152,13 +152,13 @@ func (c *checker) checkShares(ctx context.Context, frame wire.Frame) error {
 		return fmt.Errorf("a replayed share: %w", err)
 	}
 
-	cluster, signers, err := c.replayer.config.Holder.AwaitCluster(ctx)
+	terms, err := c.replayer.config.Holder.AwaitTerms(ctx)
 	if err != nil {
 		return err
 	}
 	var signatures budget.Work
-	vouched := quorum.CheckVouchers(names, m.Vouchers, signers, func(commit *chain.Commit, root chain.Hash) bool {
-		counts, wasChecked := c.replayer.commits.counts(cluster, commit, root)
+	vouched := quorum.CheckVouchers(names, m.Vouchers, terms.Signers, func(commit *chain.Commit, root chain.Hash) bool {
+		counts, wasChecked := c.replayer.commits.counts(terms.Cluster, commit, root)
 		if wasChecked {
 			signatures += price.Signature
 		}
@@ -166,7 +166,8 @@ func (c *checker) checkShares(ctx context.Context, frame wire.Frame) error {
 	})
 	for i, s := range c.slotOf {
 		share := &c.offered[i].Share
-		if !vouched[i].WasAgreed() || !share.Within(s.claimed.FirstSeq) {
+		isProven := vouched[i].WasAgreed() && share.Within(s.claimed.FirstSeq)
+		if !isProven || min(vouched[i].Time(), s.claimed.Time) < terms.Since {
 			c.noteUnproven(s, share)
 			continue
 		}

@@ -24,9 +24,7 @@ type lenient struct {
 	cluster *trust.Cluster
 }
 
-func (l lenient) AwaitCluster(context.Context) (*trust.Cluster, int, error) {
-	return l.cluster, disperse.Needed, nil
-}
+func (l lenient) AwaitTerms(context.Context) (Terms, error) { return TermsWithSix(l.cluster), nil }
 
 func (lenient) Pay(budget.Work) {}
 func (lenient) Ample() bool     { return true }

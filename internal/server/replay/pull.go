@@ -48,7 +48,7 @@ func (p *puller) run(ctx context.Context) error {
 // takeAndJudge takes a portion, and has the relay rest if that was of little use.
 func (p *puller) takeAndJudge(ctx context.Context, size int) (isAllStored bool, err error) {
 	// What cannot be checked yet stays with the relay, and takes no memory here.
-	if _, _, err := p.replayer.config.Holder.AwaitCluster(ctx); err != nil {
+	if _, err := p.replayer.config.Holder.AwaitTerms(ctx); err != nil {
 		return false, err
 	}
 	p.checker.spent = 0

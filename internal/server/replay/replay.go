@@ -20,6 +20,7 @@ package replay
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -27,15 +28,15 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // A Holder is the server that is catching up.
 type Holder interface {
-	// AwaitCluster returns the cluster file and quorum.SignersNeeded, once the server has enough peers' files and orders.
-	// One that has been away could otherwise count keys that were retired meanwhile, or take back what was cut.
-	AwaitCluster(context.Context) (cluster *trust.Cluster, signers int, err error)
+	// AwaitTerms returns what a share has to meet just now, once the server hears enough peers to say.
+	AwaitTerms(context.Context) (Terms, error)
 	// Holds reports whether the server is known to have a checkpoint with the same hash.
 	Holds(*chain.Checkpoint) bool
 	// Check is R8 for a checkpoint.
@@ -47,6 +48,27 @@ type Holder interface {
 	Store([]Proven) (added int, isAll bool, err error)
 	// Pay returns when live writes can spare the time for some work (R17).
 	Pay(budget.Work)
+}
+
+// Terms are what a replayed share has to meet. A server that has been away may have missed a re-keying or a cut.
+type Terms struct {
+	Cluster *trust.Cluster
+	Signers int // whose keys are current in that file
+	// Since is the earliest time that its receipts and its checkpoint may have.
+	Since int64
+}
+
+// TermsWithSix are those of a server that has six peers' cluster files and orders, and so has missed neither (R16).
+func TermsWithSix(cluster *trust.Cluster) Terms {
+	return Terms{Cluster: cluster, Signers: disperse.Needed, Since: math.MinInt64}
+}
+
+// TermsWithFive are those of a server that has only five peers' files, as after the loss of a site of four.
+//
+// Package quorum says why seven receipts then do. It can obey no cut until it hears six. But a cut takes only what is
+// a retention old (R33), so it stores what is far younger, by an honest signer's clock and by the host's.
+func TermsWithFive(cluster *trust.Cluster, now int64) Terms {
+	return Terms{Cluster: cluster, Signers: disperse.Quorum, Since: now - cluster.Retention().Microseconds()/2}
 }
 
 // A Link is the way into the server.
