@@ -87,6 +87,8 @@ Demanding four receipts from outside each site would let three silent servers st
 
 - The runbook first allowed three of the site's servers new keys at once. An independent tester lost 400 entries by it: a signer elsewhere had been re-keyed during the absence, which is also just when the six
   cannot take the backlog alone. The rule counts signers, so the runbook now brings up one server, and waits.
+- A file with leftovers first rested for as long as the whole queue took at 8 MiB a second, doubled up to four times. An independent tester made room on a server, and waited 114 s for 39 MiB, which at full size is hours.
+  Now only a retry that fails puts off the next, by that one file's size, so the wait is about 40 s at most. `TestOnceAServerHasRoomAgainItsWholeBacklogFollowsSoon` shows that.
 - We meant to keep the hour, since no cut reaches a relay's disk. The retention serves that purpose as well. It took a second change: a share that is days old must not be dated
   within the last hour, or it could fall outside a grant. The host's own signed time now bounds the date from below.
 - We meant to leave out receipts that cover few records, since a liar can sign each record apart and make a backlog up to three or four times as large. But an honest server with a quick disk

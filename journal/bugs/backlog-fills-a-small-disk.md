@@ -10,6 +10,8 @@ Fixed.
 
 **Fix.** It looks before each block, and leaves room for the largest. A file takes at most an eighth of the disk, so dropping one leaves most of the backlog. The same disk now keeps 10 MiB free.
 
+The first version kept nothing on a file system that gives no size, as an independent tester found. There only the limit counts.
+
 **Cost.** Two system calls for each block of about 256 KiB.
 
-**Test.** `TestAFileThatGrowsDoesNotFillASmallDisk` in `internal/relay/backlog`.
+**Test.** `TestAFileThatGrowsDoesNotFillASmallDisk` and `TestABacklogIsKeptOnAFileSystemThatGivesNoSize` in `internal/relay/backlog`.

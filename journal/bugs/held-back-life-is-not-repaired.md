@@ -36,6 +36,9 @@ A lower bar for repair only moves the point at which the same choice comes up, a
 A thief who floods four large disks could then use up the last quarter of the six small ones, where every busy host would be held back. We judged that worse, and took it out.
 A rule that asks whether all of the backlog fits has the same flaw, since a thief can send it in parts that do. A restart has the server fetch the life as a refill, so that is how an operator can choose otherwise.
 
+With agreement that harm is smaller than we judged. A record is stored only after seven votes, so at most three honest servers can be holding it back. But beside three liars those three are all needed,
+and a thief could then stop every busy host. So we left the rule as it is.
+
 **What it does now** is to stay behind on that one life, out of the margin, and to say why. Those entries are still on the seven servers that saved them.
 
 **Test.** `TestAServerThatHoldsALifeBackSaysSoAndKeepsRoomForOthers` in `internal/server`. The earlier, marked test played the same, and demanded the answer for the first history.

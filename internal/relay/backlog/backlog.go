@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -203,6 +204,10 @@ func (b *Backlog) makeRoom() error {
 	free, total, err := disk.Space(b.config.Dir)
 	if err != nil {
 		return err
+	}
+	if total == 0 {
+		b.diskSize = math.MaxInt64 // the file system does not say, so only the limit counts
+		return nil
 	}
 	b.diskSize = total
 	const largestBlock = wire.MaxPortion

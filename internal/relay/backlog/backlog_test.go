@@ -35,6 +35,7 @@ const absent = 9
 // A rig is a backlog between a scripted fanout and the real replayer of one server, whose store is a map.
 type rig struct {
 	*fixture.World
+	*pipes.Machine
 	t       *testing.T
 	backlog *Backlog
 	disk    *faultfs.FS
@@ -53,6 +54,7 @@ type rig struct {
 	conn       net.Conn
 	pieceTakes time.Duration       // on the relay's link, after it was pulled
 	refused    map[chain.Hash]bool // the server has no room for these
+	hasNoSize  bool                // the relay's file system does not say how large it is
 	storeFails bool                // it is stopped before it has synced
 }
 
@@ -76,9 +78,10 @@ func withRig(t *testing.T, limit int64, test func(r *rig)) {
 		network := new(pipes.Network)
 		machine := network.NewMachine()
 		r.disk = machine.FS
+		r.Machine = machine
 		_, key, _ := ed25519.GenerateKey(nil)
 		r.backlog = New(Config{
-			Dir: "/backlog", Limit: limit, Source: r, Machine: machine, Credentials: wire.AsReplay(key),
+			Dir: "/backlog", Limit: limit, Source: r, Machine: r, Credentials: wire.AsReplay(key),
 			Cluster: func() *trust.Cluster { return r.Cluster }, Log: slog.New(slog.DiscardHandler),
 		})
 		go r.backlog.Run(t.Context())
@@ -103,6 +106,22 @@ func (r *rig) serve(listener net.Listener) {
 		}
 		raw.Close()
 	}
+}
+
+func (r *rig) Disk() durable.FS { return rigDisk{r.disk, r} }
+
+type rigDisk struct {
+	durable.FS
+	rig *rig
+}
+
+func (d rigDisk) Space(dir string) (free, total int64, err error) {
+	d.rig.mu.Lock()
+	defer d.rig.mu.Unlock()
+	if d.rig.hasNoSize {
+		return 0, 0, nil
+	}
+	return d.FS.Space(dir)
 }
 
 func (r *rig) locked(f func()) {
@@ -257,6 +276,23 @@ func TestAShareThatWasLeftOutIsOfferedAgainAndHoldsUpNoOther(t *testing.T) {
 		}
 		if _, all := r.bringBack(); all != len(r.saved) {
 			r.t.Errorf("it has got %d of %d", all, len(r.saved))
+		}
+	})
+}
+
+func TestOnceAServerHasRoomAgainItsWholeBacklogFollowsSoon(t *testing.T) {
+	withRig(t, 64<<20, func(r *rig) {
+		r.save(2000, 100_000)
+		refused := map[chain.Hash]bool{}
+		for _, batch := range r.saved {
+			refused[batch.Fingerprint] = true
+		}
+		r.locked(func() { r.isBack, r.refused = true, refused })
+		time.Sleep(130 * time.Second)
+		r.locked(func() { r.refused = nil })
+		time.Sleep(20 * time.Second)
+		if waiting := r.backlog.Stats().Waiting[absent]; waiting > 0 {
+			r.t.Errorf("%d bytes are still waiting", waiting)
 		}
 	})
 }
@@ -429,6 +465,16 @@ func TestAFileThatGrowsDoesNotFillASmallDisk(t *testing.T) {
 		}
 		if newest, all := r.bringBack(); newest != all || all < 250 {
 			r.t.Errorf("it has got %d shares, of which %d are the newest", all, newest)
+		}
+	})
+}
+
+func TestABacklogIsKeptOnAFileSystemThatGivesNoSize(t *testing.T) {
+	withRig(t, 1<<30, func(r *rig) {
+		r.locked(func() { r.hasNoSize = true })
+		r.save(10, 100)
+		if _, all := r.bringBack(); all != 10 {
+			r.t.Errorf("it has got %d of 10", all)
 		}
 	})
 }

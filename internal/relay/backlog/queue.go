@@ -24,8 +24,7 @@ type file struct {
 	sent         int64 // how much the server has answered for
 	hasLeftovers bool  // it has not stored all of that
 
-	passes    int // that have had leftovers
-	restUntil time.Time
+	failedAt time.Time // when the last pass ended that had leftovers, if any has
 }
 
 // createFile returns a file that has no name, so that its room is free again once the process ends.
@@ -57,8 +56,6 @@ func (f *file) unstored() int64 {
 	return f.size() - f.sent
 }
 
-func (f *file) isDue() bool { return f.sent < f.size() && !time.Now().Before(f.restUntil) }
-
 // A queue has one server's files, oldest first. One goroutine writes, and one delivers. Neither
 // uses the disk while it holds the lock.
 type queue struct {
@@ -67,6 +64,8 @@ type queue struct {
 	bytes int64 // of all of them
 	// current is the one of them that is being sent, if any. The server has its slots bound.
 	current *file
+	// retryFrom is when the next file may be sent that has failed before.
+	retryFrom time.Time
 }
 
 func (q *queue) size() int64 {
@@ -89,7 +88,25 @@ func (q *queue) waiting() int64 {
 func (q *queue) isDue() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return slices.ContainsFunc(q.files, (*file).isDue)
+	return q.firstDue() != nil
+}
+
+// firstDue returns the oldest file that has never failed, or else the one that has rested longest. The caller holds the lock.
+func (q *queue) firstDue() (due *file) {
+	now := time.Now()
+	for _, f := range q.files {
+		if f.sent == f.size() {
+			continue
+		}
+		if f.failedAt.IsZero() {
+			return f
+		}
+		hasRested := now.Sub(f.failedAt) >= leastRetry && !now.Before(q.retryFrom)
+		if hasRested && (due == nil || f.failedAt.Before(due.failedAt)) {
+			due = f
+		}
+	}
+	return due
 }
 
 func (q *queue) add(f *file) {
@@ -202,7 +219,7 @@ type portion struct {
 func (q *queue) next() (p portion, found bool) {
 	q.drop(func() *file {
 		// The last file stays current while it may grow, unless another is waiting.
-		isOver := q.isSentWhole() && (q.current.isClosed || slices.ContainsFunc(q.files, (*file).isDue))
+		isOver := q.isSentWhole() && (q.current.isClosed || q.firstDue() != nil)
 		if !isOver {
 			return nil
 		}
@@ -212,9 +229,7 @@ func (q *queue) next() (p portion, found bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.current == nil {
-		if place := slices.IndexFunc(q.files, (*file).isDue); place >= 0 {
-			q.current = q.files[place]
-		}
+		q.current = q.firstDue()
 	}
 	f := q.current
 	if f == nil || f.sent == f.size() {
@@ -232,16 +247,18 @@ func (q *queue) isSentWhole() bool {
 // endPass lets go of the current file, and returns it if it can be dropped. The caller holds the lock.
 //
 // One with leftovers rests, and the others pass it meanwhile. A server may lack the room or the peers for days, and a liar
-// may never store anything. So the rest grows with the queue, which bounds the rate of all that is sent again (R26).
+// may never store anything. So a retry that fails puts off the next, which bounds the rate of what is sent in vain (R26).
+// One that succeeds does not, so all follow at once when the trouble is over.
 func (q *queue) endPass() (stored *file) {
 	f := q.current
 	if q.isSentWhole() && !f.hasLeftovers {
 		return f
 	}
 	if f.hasLeftovers {
-		rest := firstRetry + time.Duration(float64(q.bytes)/repeatedPerSecond*float64(time.Second))
-		f.restUntil = time.Now().Add(rest << min(f.passes, mostDoublings))
-		f.passes++
+		if !f.failedAt.IsZero() {
+			q.retryFrom = time.Now().Add(leastRetry + time.Duration(f.size())*time.Second/retriedPerSecond)
+		}
+		f.failedAt = time.Now()
 	}
 	q.current, f.sent, f.hasLeftovers = nil, 0, false
 	return nil

@@ -34,10 +34,9 @@ const (
 	longestRest = 30 * time.Second
 	// repeatedPerSecond is about what a server is sent anyway.
 	repeatedPerSecond = 8 << 20
-	// A file of which the server has left something out rests for firstRetry, and for as long as the whole queue
-	// takes at that rate. That doubles mostDoublings times.
-	firstRetry    = 2 * time.Second
-	mostDoublings = 4
+	// A file of which the server has left something out rests for leastRetry. Those that fail again are sent at retriedPerSecond.
+	leastRetry       = 5 * time.Second
+	retriedPerSecond = 2 << 20
 
 	// While live offers queue for over easyQueue, each portion is followed by a pause.
 	easyQueue        = 25 * time.Millisecond
