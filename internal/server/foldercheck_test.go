@@ -79,15 +79,17 @@ func TestClusterFilesThatCouldNotBeKeptAreWrittenLater(t *testing.T) {
 		time.Sleep(10 * time.Second) // the server has found its copy sound by then
 
 		disk.SetCapacity(0)
-		b.publish(func(next *trust.Cluster) { next.Revoked = []trust.Key{{1}} })
-		other := b.Cluster.Successor()
-		other.Revoked = []trust.Key{{2}}
-		if err := other.Sign(b.Authority); err != nil {
+		first, other := b.Cluster.Successor(), b.Cluster.Successor()
+		first.Revoked, other.Revoked = []trust.Key{{1}}, []trust.Key{{2}}
+		if err := errors.Join(first.Sign(b.Authority), other.Sign(b.Authority)); err != nil {
 			t.Fatal(err)
 		}
 		client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(b.Investigator("*")))
 		defer client.Close()
-		if err := client.Ask(t.Context(), 0, &wire.ClusterFile{File: other.Marshal()}, nil); err == nil {
+		if err := client.Ask(t.Context(), 0, &wire.ClusterFile{File: first.Marshal()}, nil); !isObeyedButNotKept(err) {
+			t.Fatalf("a full server answers %v", err)
+		}
+		if err := client.Ask(t.Context(), 0, &wire.ClusterFile{File: other.Marshal()}, nil); err == nil || isObeyedButNotKept(err) {
 			t.Fatal("the server has taken a file of another branch")
 		}
 		disk.SetCapacity(1 << 40)

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,4 +87,8 @@ func TestAServerDoesNotConfirmAClusterFileThatACrashWouldUndo(t *testing.T) {
 			t.Errorf("after a restart it has version %d", version)
 		}
 	})
+}
+
+func isObeyedButNotKept(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "cannot be kept on the disk")
 }

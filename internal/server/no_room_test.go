@@ -52,7 +52,8 @@ func TestAPurgeOnAFullDiskDoesNotHoldUpLaterRevocations(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		operator := b.asPeer()
-		if err := operator.Ask(ctx, 0, &wire.ClusterFile{File: inForce.Marshal()}, nil); err != nil {
+		err := operator.Ask(ctx, 0, &wire.ClusterFile{File: inForce.Marshal()}, nil)
+		if err != nil && !isObeyedButNotKept(err) || b.servers[0].Cluster().Version != inForce.Version {
 			t.Errorf("publishing version %d: %v", inForce.Version, err)
 		}
 	}
