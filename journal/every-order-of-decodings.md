@@ -23,7 +23,7 @@ The property test encodes a text by 17 writers: in all 5,220 orders of up to thr
 
 ## When the bound is reached
 
-The views of an entry may take 240 times its size, 64 KiB more, and 32 MiB at most. A walk that gets through all views of up to eight steps counts as finished, since no real writers nest deeper.
+The views of an entry may take 240 times its size, 64 KiB more, and 32 MiB at most.
 
 | Option | Result |
 |---|---|
@@ -34,6 +34,7 @@ The views of an entry may take 240 times its size, 64 KiB more, and 32 MiB at mo
 ## Wrong guesses
 
 - The first walk went depth first, to save memory, and gave up at 24 steps. An independent tester put 26 `&amp;` into a URL: that hid a plain `%20` beside it, and opened every search. It now goes by the number of steps.
+- We then called a walk finished once it had got through eight steps. That spared few alarms, and a crafted line was missed with exit code 0.
 - We kept JSON's escapes and those of bytes apart. Apache, OpenSSH and Python write both kinds at once, and neither order undoes `C:\\x64 \xc3\xbc`. They are now also undone in one pass.
 - We kept the old rule that a word such as `C:\temp` has no tab outside JSON's quotes, and mended it twice for the property test. An independent tester still lost hits after a lone letter, a colon and a tab.
   Python's `plan B:\nmallory` looks just like such a path, so the rule is gone, with the state that it needed. `-w emp` now finds `C:\temp`.

@@ -34,6 +34,8 @@ class Searcher:
         edges = [part for edge, t in window.items() for part in (f"--{edge}", stamp(t))]
         old = self.world.is_old(self.world.program)
         result = self.readers.ask(folder, "search", "--format", "jsonl", "--report", f"{folder}/report.json", "-e", pattern, *edges)
+        with open(f"{folder}/err", errors="replace") as said:
+            result["waited"] = "no hit so far: waiting" in said.read()
         event = self.world.record.add("find", **result, old=old, pattern=pattern, window=window, hits=read_lines(f"{folder}/out"),
                                       report=read_json(f"{folder}/report.json"))
         shutil.rmtree(folder)

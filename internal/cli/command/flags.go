@@ -121,10 +121,14 @@ func (v *listValue) GetSlice() []string { return *v }
 func (v *listValue) Set(s string) error {
 	isBetweenNames := func(r rune) bool { return r == ',' || r == '\r' || r == '\n' }
 	isAroundAName := func(r rune) bool { return unicode.IsSpace(r) || r == '"' || r == '\uFEFF' }
+	before := len(*v)
 	for cell := range strings.FieldsFuncSeq(s, isBetweenNames) {
 		if name := strings.TrimFunc(cell, isAroundAName); name != "" {
 			*v = append(*v, name)
 		}
+	}
+	if len(*v) == before && strings.Contains(s, ",") {
+		return errors.New("it has only commas, and no name")
 	}
 	return nil
 }

@@ -34,6 +34,9 @@ func TestAListKeepsEveryName(t *testing.T) {
 			t.Errorf("%q gives %q", values, list)
 		}
 	}
+	if new(listValue).Set(" , ") == nil {
+		t.Error("commas pass for a list")
+	}
 }
 
 func FuzzParseRequests(f *testing.F) {

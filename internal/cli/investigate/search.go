@@ -175,7 +175,7 @@ func (o *searchOptions) run(cmd *cobra.Command, args []string) error {
 		round.Progress = bar.show
 		s.OnWait = func(hosts int) {
 			bar.close()
-			command.Say(cmd, "no hit so far: waiting for up to a minute, until %d idle hosts have shown that they are still running; with --until there is no wait", hosts)
+			command.Say(cmd, "no hit so far: waiting for up to a minute, until %d idle hosts have shown that they are still running; with '--until 2m' there is no wait", hosts)
 		}
 		if o.out == "" {
 			return s.RunOnce(cmd.Context(), round, dir)

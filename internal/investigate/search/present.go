@@ -100,7 +100,7 @@ func (r *run) awaitSeals(ctx context.Context, take censusTaker, awaited map[stri
 		if looks == 3 && r.OnWait != nil { // a busy host has sealed again by then
 			r.OnWait(len(awaited))
 		}
-		if err := sleep(ctx, betweenCensuses); err != nil {
+		if err := sleep(ctx, min(time.Duration(looks)*betweenCensuses, mostBetweenCensuses)); err != nil {
 			return nil, err
 		}
 	}

@@ -11,7 +11,8 @@ const (
 	usualEpoch   = time.Minute
 	longestEpoch = time.Duration(recording.LongestEpoch) * time.Microsecond
 	// betweenCensuses is the pause before the servers are asked again about such a host.
-	betweenCensuses = 500 * time.Millisecond
+	betweenCensuses     = 500 * time.Millisecond
+	mostBetweenCensuses = 2 * time.Second // while idle hosts are awaited
 	// longestSilence is how old the last seal of a running host can seem: an epoch, a save and some error of its clock.
 	longestSilence = 90 * time.Second
 	// beforeLastSeal is how far before that seal a window has to end, for the seal to prove its edge.

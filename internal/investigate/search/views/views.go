@@ -22,8 +22,6 @@ const (
 	workForAView   = 16
 	// mostWork bounds the time and the memory that the longest entry takes.
 	mostWork = 32 << 20
-	// A walk that has tried all views up to sureSteps from the entry has finished, even if the work runs out further on.
-	sureSteps = 8
 
 	arenaSize = 64 << 10
 	// These keep one huge entry from tying up memory for good.
@@ -36,7 +34,7 @@ type End int
 
 // The ends.
 const (
-	Finished End = iota // every view was passed on, at least up to sureSteps
+	Finished End = iota // every view was passed on
 	Stopped             // by yield
 	GaveUp              // there are more views than can be tried
 )
@@ -60,15 +58,9 @@ var decoders = []decoder{
 	syslogEscapes.undo, byteEscapes.undo, auditFields.undo, colourCodes.undo, xmlEscapes.undo, urlEscapes.undo, undoForm, commandLine,
 }
 
-// A view is a text, and how the walk has come to it.
-type view struct {
-	text  []byte
-	steps int
-}
-
 // A memory is used again by later walks, so that most allocate nothing.
 type memory struct {
-	views   []view              // all so far, in the order of their steps
+	views   [][]byte            // all so far, in the order of their steps
 	seen    map[uint64]struct{} // their hashes; empty while the entry is the only one
 	arena   []byte              // their texts, as far as those fit
 	scratch []byte              // what a decoder has just made
@@ -123,7 +115,7 @@ func walk(entry []byte, byValue bool, yield yielder) End {
 	w := walker{memory: memories.Get().(*memory), byValue: byValue}
 	defer w.release()
 	w.workLeft = min(workForAByte*len(entry)+workForAnEntry, mostWork)
-	w.views = append(w.views, view{text: entry})
+	w.views = append(w.views, entry)
 	for next := 0; next < len(w.views); next++ {
 		if !w.expand(w.views[next], yield) {
 			break
@@ -133,12 +125,12 @@ func walk(entry []byte, byValue bool, yield yielder) End {
 }
 
 // expand adds the views that are one step from another. Like the other parts of a walk, it reports whether that goes on.
-func (w *walker) expand(v view, yield yielder) (goesOn bool) {
-	if !w.unwrapJSON(v, yield) {
+func (w *walker) expand(view []byte, yield yielder) (goesOn bool) {
+	if !w.unwrapJSON(view, yield) {
 		return false
 	}
 	for _, decode := range decoders {
-		if !w.addDecoded(decode, v, yield) {
+		if !w.addDecoded(decode, view, yield) {
 			return false
 		}
 	}
@@ -147,70 +139,62 @@ func (w *walker) expand(v view, yield yielder) (goesOn bool) {
 
 // unwrapJSON undoes the escapes of all strings at once, so a pattern may reach from one into the next.
 // Python, Java and logfmt have those escapes without JSON's quotes.
-func (w *walker) unwrapJSON(v view, yield yielder) (goesOn bool) {
-	hasQuote := bytes.IndexByte(v.text, '"') >= 0
-	if hasQuote && !w.addBytes(v, yield) {
+func (w *walker) unwrapJSON(view []byte, yield yielder) (goesOn bool) {
+	hasQuote := bytes.IndexByte(view, '"') >= 0
+	if hasQuote && !w.addBytes(view, yield) {
 		return false
 	}
 	if hasQuote && w.byValue {
-		if hasStrings, goesOn := w.addStrings(v, yield); hasStrings {
+		if hasStrings, goesOn := w.addStrings(view, yield); hasStrings {
 			return goesOn
 		}
 	}
-	return w.addDecoded(stringEscapes.undo, v, yield)
+	return w.addDecoded(stringEscapes.undo, view, yield)
 }
 
-func (w *walker) addBytes(v view, yield yielder) (goesOn bool) {
-	for value := range bytesInJSON(v.text) {
-		if !w.add(v.next(value), yield) {
+func (w *walker) addBytes(view []byte, yield yielder) (goesOn bool) {
+	for value := range bytesInJSON(view) {
+		if !w.add(value, yield) {
 			return false
 		}
 	}
 	return true
 }
 
-func (w *walker) addStrings(v view, yield yielder) (hasStrings, goesOn bool) {
-	for written := range stringsInJSON(v.text) {
+func (w *walker) addStrings(view []byte, yield yielder) (hasStrings, goesOn bool) {
+	for written := range stringsInJSON(view) {
 		hasStrings = true
 		value, _ := w.decode(stringEscapes.undo, written)
-		if !w.add(v.next(value), yield) {
+		if !w.add(value, yield) {
 			return true, false
 		}
 	}
 	return hasStrings, true
 }
 
-// next returns the view of a text that was made of v.
-func (v view) next(text []byte) view { return view{text: text, steps: v.steps + 1} }
-
-func (w *walker) addDecoded(decode decoder, v view, yield yielder) (goesOn bool) {
-	text, isDecoded := w.decode(decode, v.text)
-	return !isDecoded || w.add(v.next(text), yield)
+func (w *walker) addDecoded(decode decoder, view []byte, yield yielder) (goesOn bool) {
+	text, isDecoded := w.decode(decode, view)
+	return !isDecoded || w.add(text, yield)
 }
 
 // add passes on a view, unless another way has led to it. Most decoders give the same in either order, and that keeps the views few.
-func (w *walker) add(v view, yield yielder) (goesOn bool) {
+func (w *walker) add(view []byte, yield yielder) (goesOn bool) {
 	if len(w.seen) == 0 {
-		w.seen[w.views[0].hash()] = struct{}{}
+		w.seen[maphash.Bytes(hashSeed, w.views[0])] = struct{}{}
 	}
-	hash := v.hash()
+	hash := maphash.Bytes(hashSeed, view)
 	if _, isSeen := w.seen[hash]; isSeen {
 		return true
 	}
-	if w.workLeft -= len(v.text) + workForAView; w.workLeft < 0 {
-		if v.steps <= sureSteps {
-			w.end = GaveUp
-		}
+	if w.workLeft -= len(view) + workForAView; w.workLeft < 0 {
+		w.end = GaveUp
 		return false
 	}
-	if !yield(v.text) {
+	if !yield(view) {
 		w.end = Stopped
 		return false
 	}
-	v.text = w.keep(v.text)
 	w.seen[hash] = struct{}{}
-	w.views = append(w.views, v)
+	w.views = append(w.views, w.keep(view))
 	return true
 }
-
-func (v view) hash() uint64 { return maphash.Bytes(hashSeed, v.text) }

@@ -140,8 +140,8 @@ func BenchmarkViews(b *testing.B) {
 
 // Anybody can have a web server log such a chain.
 func TestALongChainOfEscapesHidesNoNearerView(t *testing.T) {
-	chains := "&" + strings.Repeat("amp;", 200) + " %" + strings.Repeat("25", 200)
-	for entry, want := range map[string]End{chains: Finished, knotted(): GaveUp} {
+	chain := "&" + strings.Repeat("amp;", 26)
+	for entry, want := range map[string]End{chain: Finished, strings.Repeat(" %"+strings.Repeat("25", 200)+chain, 2): GaveUp, knotted(): GaveUp} {
 		isFound := false
 		end := Each([]byte(entry+" c=wget%20x"), func(view []byte) bool {
 			isFound = isFound || bytes.Contains(view, []byte("c=wget x"))
