@@ -37,7 +37,7 @@ These harmless histories get the finding, since each leaves the same disk as one
 - A log is rotated in a stop.
 - An empty log gets its first line in a stop. Its twin has had a line before that, and was copied and truncated.
 - A named log is missing at a start.
-- Any file comes or goes in a pattern's folder in a stop, or in the second before a kill.
+- Any file comes or goes in a pattern's folder in a stop, or in the second before a kill. A `chmod` of the folder does the same.
 - A link on a log's path is made anew in a stop, with the same target.
 - journald leaves the disk and returns to it in a stop, with systemd 256 or later.
 - A writer gives its log a size beforehand in a stop.

@@ -64,7 +64,7 @@ func emptyLogIsCopiedAndEmptied(r *emitRig) {
 	r.appendTo("app.log", "b\n")
 	r.untilSaved(1)
 	r.stop()
-	if findings := r.sourceFindings(r.expect("a", "b")); len(findings) != 2 || findings[1].Trouble != rebuild.SourceCut || findings[1].First > 2 {
+	if findings := r.sourceFindings(r.expect("a", "b")); len(findings) != 2 || findings[0].Trouble != rebuild.SourceLost || findings[1].Trouble != rebuild.SourceCut || findings[1].First > 2 {
 		r.Errorf("the source findings are %+v", findings)
 	}
 }

@@ -3,12 +3,14 @@
 package test
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -103,4 +105,24 @@ func TestARELPClientThatWaitsForItsAnswerIsHeldBack(t *testing.T) {
 	r.untilSaved(1)
 	r.stop()
 	r.expectUnread(true)
+}
+
+// R25. The client always has more to send, and its window is one message.
+func TestARELPClientWhoseWindowIsAlwaysFullIsHeldBack(t *testing.T) {
+	r := oneHostRig(t)
+	r.start("--relp", ":0")
+	c := r.send("tcp", r.address("relp tcp"), "")
+	answers := bufio.NewReader(c)
+	for n, began := 1, time.Now(); time.Since(began) < longDelay; n++ {
+		fmt.Fprintf(c, "%d syslog 4 late\n", n)
+		_, err := answers.ReadString('\n')
+		must(t, err)
+	}
+	r.stop()
+	_, report := r.rebuilt(0)
+	knownbug.Expect(t, "a window that is always full has no finding while saves go on", func(t testing.TB) {
+		if !slices.ContainsFunc(r.sourceFindings(report), func(f rebuild.Finding) bool { return f.Trouble == rebuild.SourceUnreadable }) {
+			t.Error("no finding says that the client was held back")
+		}
+	})
 }

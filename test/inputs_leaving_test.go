@@ -134,22 +134,46 @@ func TestClientsThatCloseTheirSendingSideAreToldFromThoseThatHaveGone(t *testing
 func TestAKeyWhoseAnswerWasMissedOutlastsThousandsOfOthers(t *testing.T) {
 	t.Parallel()
 	runOnHosts(t, map[string]func(*emitRig){
-		"one-run":   func(r *emitRig) { missAnAnswerBeforeAFlood(r, false) },
-		"restarted": func(r *emitRig) { missAnAnswerBeforeAFlood(r, true) },
+		"one-run": func(r *emitRig) { missAnAnswerBeforeAFlood(r, func(first net.Conn) { first.Close() }) },
+		"stalled": func(r *emitRig) { missAnAnswerBeforeAFlood(r, func(net.Conn) {}) },
+		"restarted": func(r *emitRig) {
+			missAnAnswerBeforeAFlood(r, func(first net.Conn) {
+				first.Close()
+				r.stop()
+				r.start("--http", ":0")
+			})
+		},
 	})
 }
 
-func missAnAnswerBeforeAFlood(r *emitRig, isRestarted bool) {
+// HAProxy does so, after it has read the answer.
+func TestAClientThatResetsEveryConnectionHasNoFinding(t *testing.T) {
+	const clients, each = 100, 85
+	r := oneHostRig(t)
+	r.start("--http", ":0")
+	var flood sync.WaitGroup
+	for client := range clients {
+		flood.Go(func() {
+			for i := range each {
+				c := r.begin(fmt.Sprint(client, "-", i), "flood")
+				c.(*net.TCPConn).SetLinger(0)
+				r.expectStatus(c, 200)
+			}
+		})
+	}
+	flood.Wait()
+	r.stop()
+	_, report := r.rebuilt(0)
+	r.expectTroubles(report)
+}
+
+func missAnAnswerBeforeAFlood(r *emitRig, meanwhile func(first net.Conn)) {
 	const clients, each = 100, 45
 	r.start("--http", ":0")
 	first := r.begin("k", "once")
 	_, err := first.Read(make([]byte, 1))
 	must(r, err)
-	first.Close()
-	if isRestarted {
-		r.stop()
-		r.start("--http", ":0")
-	}
+	meanwhile(first)
 	var flood sync.WaitGroup
 	for client := range clients {
 		flood.Go(func() {

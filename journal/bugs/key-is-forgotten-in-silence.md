@@ -10,13 +10,20 @@ And a key whose client had missed its 200 was forgotten once 4,096 later request
 **Cause.** A position does not say where its entries are. So the next start forgot every unconfirmed key, and sealed no note. And a key counted as confirmed once its answer was written.
 
 **Fix.** The run that finds weakly stored entries knows which requests they belong to. It forgets those, and clears the flag for the next start. Every unconfirmed key that is forgotten now has a `dropped` note, also after an expiry.
-A key whose answer meets a reset, or is never acknowledged, goes back among the unconfirmed ones.
+A key whose client has gone before its 200 stays unconfirmed. One whose answer is unread, meets a reset or is never acknowledged waits in a lane of its own, which other keys do not displace. Its position says so.
 
-**What failed.** At first only memory knew that an answer was missed, and an independent tester got the copy again with a restart in between. A position now says "confirmed" only once the connection has gone on to its next request, or has ended without a reset.
+**What failed.** An independent tester broke two earlier forms.
+
+| Form | Result |
+|---|---|
+| Only memory knows that an answer was missed. | A restart in between gave the copy again. |
+| A missed answer makes its key unconfirmed, so that it goes only with a note. | HAProxy ends its connections with a reset. Behind it, each request from the 4,131st on had a false finding. |
+
+A reset after an answer that was read looks like one after an answer that was not, so such a key gets no note when it goes.
 
 **What is left.** A start that finds weakly stored entries itself, or follows a kill just after that, cannot tell which keys of earlier runs are concerned. Their requests are stored again, with the note.
+And a key whose 200 was sent goes in silence once thousands of that sender's later answers have met resets too, or if a proxy has read it and lost it. No bounded store can do without that.
 
-**Cost.** A connection that has had a 200 is closed only once that is acknowledged, after a second at most.
-A client that ends every connection with a reset looks as if it missed every answer, and has findings once it has used 4,096 keys.
+**Cost.** A connection that has had a 200 is closed only once that is acknowledged, after a second at most. 7989df8b passes over the position of a key in that lane.
 
-**Test.** `TestAKeyOutlastsARestartAfterOtherEntriesWereWeaklyStored` and `TestAKeyWhoseAnswerWasMissedOutlastsThousandsOfOthers`.
+**Test.** `TestAKeyOutlastsARestartAfterOtherEntriesWereWeaklyStored`, `TestAKeyWhoseAnswerWasMissedOutlastsThousandsOfOthers` and `TestAClientThatResetsEveryConnectionHasNoFinding`.

@@ -13,6 +13,9 @@ A try that was given up, and is read only after its retry, adds nothing either. 
 
 **Cost.** A client that wants no answer, and takes between 80 and 500 ms to hang up, used to have all its equal requests stored. They are now merged while the first is unconfirmed. Both ways have a `dropped` finding.
 
-**What cannot be told.** A Unix socket has no such times, and nor has a TCP client that ends with a reset. If one comes and goes in a pause, each try is stored, with a finding.
+**What cannot be told.** A Unix socket has no such times, and nor has a TCP client that ends with a reset or closes its sending side at once. If one comes and goes in a pause, each try is stored, with a finding.
+A distant client's retry can be confirmed while its earlier tries are still being asked, and is then stored twice, with a finding.
+
+**What failed.** A closed client's kernel still answers keepalives, so after a pause of 15 s an independent tester's requests seemed to have waited, and were merged. HTTP connections now have no keepalives. Their timeouts do that job.
 
 **Test.** `TestTriesThatTimeOutInAPauseAreStoredOnce` and `TestTriesWithAShortTimeoutAreStoredOnceAndNoted`.

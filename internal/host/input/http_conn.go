@@ -25,6 +25,9 @@ func (l requestListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if onAPort, isTCP := conn.(*limitedConn).Conn.(*net.TCPConn); isTCP {
+		onAPort.SetKeepAlive(false) // a client that has closed still answers those, which would pass for its stay
+	}
 	l.unread.Add(1)
 	endUnread := sync.OnceFunc(func() { l.unread.Add(-1) })
 	return &requestConn{Conn: conn, sender: conn.(*limitedConn).sender, out: l.out, endUnread: endUnread}, nil

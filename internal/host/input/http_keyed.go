@@ -26,6 +26,7 @@ type keyedRequest struct {
 	name string // of its position
 	progress
 	isConfirmed    bool
+	mayBeMissed    bool // it is confirmed, and its 200 is not known to have been read
 	isOfEarlierRun bool
 	answer         *confirmation // its last 200, until that is concluded
 }
@@ -46,8 +47,8 @@ func (k *keyedRequests) load(out *sink) (lastTurn uint64) {
 	k.byID = map[requestID]*keyedRequest{}
 	k.changed = map[requestID]bool{}
 	host := (*batching.Host)(out.host) // emitter.Host.Position would seal a note after a change of spool
-	const lengths = 4
-	positionSize := len(requestID{}.positionName()) + len(progress{refused: 1}.appendPosition(nil, false)) + lengths
+	const lengths, doubt = 4, 1
+	positionSize := len(requestID{}.positionName()) + len(progress{refused: 1}.appendPosition(nil, false)) + doubt + lengths
 	host.ExpectPositions(int64(2 * mostKeys * positionSize))
 	for _, name := range host.Sources() {
 		id, isRequest := parseRequestName(name)
@@ -123,33 +124,31 @@ func (k *keyedRequests) handedOver(t *try, out *sink) {
 		k.byID[request.id] = request
 		k.unconfirmed.add(request)
 	}
-	k.boundUnconfirmed(out)
-	k.spoolChanges(out)
-}
-
-// boundUnconfirmed keeps clients that never come back from shutting a listener for good. A saved request
-// gives way, and the stream says that it may come again.
-func (k *keyedRequests) boundUnconfirmed(out *sink) {
+	// Clients that never come back must not shut a listener for good. So a saved request
+	// gives way, and the stream says that it may come again.
 	for k.unconfirmed.size > mostKeys && out.isSettled(k.unconfirmed.firstToGo().last) {
 		out.warn("too many requests were never confirmed, so the oldest is stored again if it is repeated", "most", mostKeys)
 		out.noteGap(0)
 		k.forget(k.unconfirmed.firstToGo())
 	}
+	k.spoolChanges(out)
 }
 
-// concludeAnswer takes a request whose client has got its 200, or has missed it and may come again.
-func (k *keyedRequests) concludeAnswer(request *keyedRequest, out *sink) {
+// concludeAnswer takes a request whose connection has shown what it can of its 200.
+func (k *keyedRequests) concludeAnswer(request *keyedRequest) {
 	isMissed := request.answer.isMissed.Load()
 	request.answer = nil
-	if k.byID[request.id] != request || !request.isConfirmed {
-		return
+	if k.byID[request.id] == request && request.isConfirmed {
+		k.setDoubt(request, isMissed)
+		k.changed[request.id] = true
 	}
-	k.changed[request.id] = true
-	if isMissed {
+}
+
+func (k *keyedRequests) setDoubt(request *keyedRequest, mayBeMissed bool) {
+	if request.mayBeMissed != mayBeMissed {
 		k.confirmed.remove(request)
-		request.isConfirmed = false
-		k.unconfirmed.add(request)
-		k.boundUnconfirmed(out)
+		request.mayBeMissed = mayBeMissed
+		k.confirmed.add(request)
 	}
 }
 
@@ -162,7 +161,7 @@ func (k *keyedRequests) end(request *keyedRequest, how outcome, out *sink) {
 		k.forgetUnconfirmed(out, func(other *keyedRequest) bool { return other == request })
 	case confirmed:
 		k.unconfirmed.remove(request)
-		request.isConfirmed = true
+		request.isConfirmed, request.mayBeMissed = true, true
 		k.confirmed.add(request)
 		for k.confirmed.size > mostKeys {
 			k.forget(k.confirmed.firstToGo())
@@ -205,7 +204,10 @@ func (k *keyedRequests) spoolChanges(out *sink) {
 	for id := range k.changed {
 		var position []byte
 		if request := k.byID[id]; request != nil {
-			position = request.progress.appendPosition(nil, request.isConfirmed && request.answer == nil)
+			position = request.progress.appendPosition(nil, request.isConfirmed)
+			if request.mayBeMissed {
+				position = codec.Bool(position, true)
+			}
 		}
 		if out.host.SetPosition(id.positionName(), position) != nil {
 			return
@@ -251,43 +253,55 @@ func (k *keyedRequest) readPosition(position []byte) error {
 	k.entries = int(r.U32())
 	hasRefused := r.Bool()
 	k.isConfirmed = r.Bool()
-	hasCount := len(position) > len(progress{}.appendPosition(nil, false))
-	if hasCount {
+	const countSize = 4
+	if r.Len() >= countSize {
 		k.refused = int(r.U32())
 	} else if hasRefused {
 		k.refused = math.MaxInt32 // an earlier release has counted them all at once
 	}
+	if r.Len() > 0 {
+		k.mayBeMissed = r.Bool()
+	}
 	return r.Done()
 }
 
-// keyQueues has the requests of each route, oldest first.
+// A lane has the requests that can displace each other. Those whose answers may have been missed have one of their own,
+// and so outlast any number of others. They get no note when they go, since a proxy may end every connection with a reset.
+type lane struct {
+	route       routeID
+	mayBeMissed bool
+}
+
+func (k *keyedRequest) lane() lane { return lane{k.id.route, k.mayBeMissed} }
+
+// keyQueues has the requests of each lane, oldest first.
 type keyQueues struct {
-	byRoute map[routeID][]*keyedRequest
-	size    int
+	byLane map[lane][]*keyedRequest
+	size   int
 }
 
 func (q *keyQueues) add(request *keyedRequest) {
-	if q.byRoute == nil {
-		q.byRoute = map[routeID][]*keyedRequest{}
+	if q.byLane == nil {
+		q.byLane = map[lane][]*keyedRequest{}
 	}
-	q.byRoute[request.id.route] = append(q.byRoute[request.id.route], request)
+	q.byLane[request.lane()] = append(q.byLane[request.lane()], request)
 	q.size++
 }
 
 func (q *keyQueues) remove(request *keyedRequest) {
-	route := request.id.route
-	i := slices.Index(q.byRoute[route], request)
-	q.byRoute[route] = slices.Delete(q.byRoute[route], i, i+1)
-	if len(q.byRoute[route]) == 0 {
-		delete(q.byRoute, route)
+	own := request.lane()
+	i := slices.Index(q.byLane[own], request)
+	q.byLane[own] = slices.Delete(q.byLane[own], i, i+1)
+	if len(q.byLane[own]) == 0 {
+		delete(q.byLane, own)
 	}
 	q.size--
 }
 
-// firstToGo returns the oldest request of the route that has the most, so that a flood displaces only its own.
+// firstToGo returns the oldest request of the lane that has the most, so that a flood displaces only its own.
 func (q *keyQueues) firstToGo() *keyedRequest {
 	var longest []*keyedRequest
-	for _, queue := range q.byRoute {
+	for _, queue := range q.byLane {
 		if len(queue) > len(longest) {
 			longest = queue
 		}

@@ -102,7 +102,7 @@ func (b *requestBook) end(t *try, how outcome, out *sink) outcome {
 	if t.keyed != nil {
 		b.keyed.end(t.keyed, how, out)
 		if how == confirmed {
-			b.watchAnswer(t.keyed, t.client, out)
+			b.watchAnswer(t.keyed, t.client)
 		}
 	} else {
 		b.endUnkeyed(t, how, out)
@@ -110,15 +110,15 @@ func (b *requestBook) end(t *try, how outcome, out *sink) outcome {
 	return how
 }
 
-// watchAnswer has a key's position call it confirmed only once its client is known to have got the answer.
-// So whatever ends the run, the next forgets it in silence only then. The caller holds b.mu.
-func (b *requestBook) watchAnswer(request *keyedRequest, client *requestConn, out *sink) {
+// watchAnswer has a key's position call it confirmed only once its connection has shown whether the answer
+// may have been missed. So the next run knows that too, whatever ends this one. The caller holds b.mu.
+func (b *requestBook) watchAnswer(request *keyedRequest, client *requestConn) {
 	answer := new(confirmation)
 	answer.concluded = func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		if request.answer == answer {
-			b.keyed.concludeAnswer(request, out)
+			b.keyed.concludeAnswer(request)
 		}
 	}
 	request.answer = answer

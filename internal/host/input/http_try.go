@@ -119,12 +119,12 @@ func (t *try) awaitSave(stop, present context.Context, out *sink) error {
 	if t.keyed != nil && t.keyed.isOfEarlierRun && out.hasMetExpiry() {
 		return emitter.ErrExpired
 	}
-	// A request without a key is forgotten once it is confirmed, so that is left to a try that will hear of it.
+	// A request may be forgotten once it is confirmed, so that is left to a try that will hear of it.
 	if err == nil && t.unkeyed != nil {
 		askClients(true, t.client)
-		if t.client.isGone() {
-			return context.Canceled
-		}
+	}
+	if err == nil && t.client.isGone() {
+		return context.Canceled
 	}
 	return err
 }
