@@ -43,7 +43,7 @@ These harmless histories get the finding, since each leaves the same disk as one
 - A writer gives its log a size beforehand in a stop.
 
 A pattern's position has eight more bytes, which 7989df8b passes over. It is spooled once a second while names come and go.
-The position of a log behind a link has 97 bytes, which 7989df8b refuses.
+A log behind a link has a second position, of eight bytes. We first added those to the file's own, and an independent tester found that 7989df8b then could not start.
 
 ## What it leaves
 

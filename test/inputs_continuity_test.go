@@ -50,6 +50,27 @@ func TestTwoRotationsInAStopAreNotedWhateverTheirNames(t *testing.T) {
 	runOnHosts(t, tests)
 }
 
+// R25. The pattern has no member that could notice the link.
+func TestAPatternsFolderThatIsRelinkedInAStopIsNoted(t *testing.T) {
+	r := oneHostRig(t)
+	r.makeFolder("a")
+	r.makeFolder("b")
+	r.relink("a", "logs")
+	run := func() {
+		r.start("--follow", r.path("logs/*.log"))
+		r.stop()
+	}
+	run()
+	run()
+	r.expectTroubles(r.expect())
+	time.Sleep(fileTick)
+	r.relink("b", "logs")
+	r.appendTo("logs/app.log", "unseen\n")
+	r.relink("a", "logs")
+	run()
+	r.expectTroubles(r.expect(), "lost at 1")
+}
+
 // R25. A start doubts only what has happened while the emitter was down.
 func TestWhatAnEarlierRunHasSeenIsNoFindingAtAStart(t *testing.T) {
 	t.Parallel()

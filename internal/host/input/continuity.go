@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
@@ -44,10 +45,38 @@ func namedFileAt(path string) (named namedFile, hasName bool) {
 // rememberLinks comes after a look, at which the head had the log's name.
 func (f *follower) rememberLinks() {
 	if !f.hasLinks {
-		f.head().links = 0
+		f.links = 0
 	} else if sum, err := sumOfLinks(f.path); err == nil {
-		f.head().links = sum
+		f.links = sum
 	}
+}
+
+// linksSource names the position that has f.links. Release 7989df8b would refuse a file's position that had more.
+func (f *follower) linksSource() string { return "sum of links:" + f.path }
+
+func (f *follower) loadLinks() {
+	if position := (*batching.Host)(f.out.host).Position(f.linksSource()); position != nil {
+		f.links = codec.NewReader(position).I64()
+		f.savedLinks = f.links
+	}
+}
+
+func (f *follower) saveLinks(isStopping bool) error {
+	if len(f.files) == 0 { // a member that retires leaves no position
+		f.links = 0
+	}
+	if f.links == f.savedLinks {
+		return nil
+	}
+	var position []byte
+	if f.links != 0 {
+		position = codec.I64(nil, f.links)
+	}
+	err := f.out.setPosition(moveTo(f.linksSource(), position), isStopping)
+	if err == nil {
+		f.savedLinks = f.links
+	}
+	return err
 }
 
 // A firstSight is empty until it has been taken, which a file system that hangs can put off for ever.
@@ -90,7 +119,7 @@ func (p *pattern) takeFirstSight(host *emitter.Host) {
 			p.visits.watchWrites(folder)
 		}
 	}
-	seen := &sight{named: map[string]namedFile{}, folders: timesOfFolders(searched, danglingLinks(paths))}
+	seen := &sight{named: map[string]namedFile{}, folders: p.timesOfFolders(searched, danglingLinks(paths))}
 	for path := range storedSlots(host, p.isMembersPath) {
 		seen.lookAt(path, p.visits)
 	}
@@ -106,10 +135,9 @@ func (s *sight) lookAt(path string, all *visits) {
 
 // isContinuedBy reports whether the file with a log's name is that of the head's position, and could not have been
 // emptied unseen. If lines were read of it, the start checks those. If none were, then only its time can tell.
-func (p position) isContinuedBy(named namedFile) bool {
+func (p position) isContinuedBy(named version) bool {
 	hasLinesToCheck := p.lines > 0 || p.unended
-	hasSameLinks := p.links == 0 || p.links == named.links
-	return named.fileID == p.fileID && hasSameLinks && (hasLinesToCheck || named.modified == p.modified)
+	return named.fileID == p.fileID && (hasLinesToCheck || named.modified == p.modified)
 }
 
 // hasMissedNothing takes the head's position, and the file that has the log's name now, if one has.
@@ -117,7 +145,10 @@ func (f *follower) hasMissedNothing(head position, named namedFile, hasName bool
 	if f.nameWasOthers {
 		return true // the follower of that file answers for it
 	}
-	if hasName && head.isContinuedBy(named) { // its file system may have been mounted since the first sight
+	isContinuous := func(named namedFile) bool {
+		return head.isContinuedBy(named.version) && (f.links == 0 || f.links == named.links)
+	}
+	if hasName && isContinuous(named) { // its file system may have been mounted since the first sight
 		return true
 	}
 	if seen := f.firstSight.Load(); seen != nil {
@@ -126,7 +157,7 @@ func (f *follower) hasMissedNothing(head position, named namedFile, hasName bool
 	if !hasName {
 		return f.patternKnowsFolders
 	}
-	return head.isContinuedBy(named)
+	return isContinuous(named)
 }
 
 // noteUnlessContinuous is for a start that has seen nothing else of which to tell.
@@ -144,7 +175,9 @@ type folderTimes struct {
 }
 
 // timesOfFolders takes those that a pattern has searched, and its links that lead to no file.
-func timesOfFolders(searched, danglingLinks []string) (times folderTimes) {
+// The links on the way to its folder count too, since it may have no member that would notice them.
+func (p *pattern) timesOfFolders(searched, danglingLinks []string) (times folderTimes) {
+	times.sum, _ = sumOfLinks(p.glob.root()) // after an error the sum is another, which proves nothing
 	add := func(folder string) {
 		changed := changeTimeOf(folder)
 		times = folderTimes{times.sum + changed, max(times.latest, changed)}

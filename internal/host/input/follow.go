@@ -85,10 +85,11 @@ type follower struct {
 
 	lastPassedOn version // to the follower of its new name
 
-	target        target
-	hasLinks      bool            // anywhere on its path
-	missedByStart map[fileID]bool // the files of the last run that its search has not found
-	foundByStart  []string        // the paths of moved files, until they are open
+	target            target
+	hasLinks          bool            // anywhere on its path
+	links, savedLinks int64           // its sumOfLinks at the last look, and in the spool; zero if that is not known
+	missedByStart     map[fileID]bool // the files of the last run that its search has not found
+	foundByStart      []string        // the paths of moved files, until they are open
 
 	nameIsOthers  bool      // at the last listing, another follower had the file with the name
 	othersFiles   []version // that were left out of it
@@ -230,6 +231,7 @@ func (f *follower) run(stop context.Context, out *sink) error {
 // follow goes on from the positions of the last run.
 func (f *follower) follow(stop context.Context, stored []storedFile) error {
 	defer f.looker.End()
+	f.loadLinks()
 	for {
 		trouble := f.resume(stop, stored)
 		f.setResumeTrouble(trouble)

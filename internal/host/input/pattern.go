@@ -151,7 +151,7 @@ func (p *pattern) look(stop context.Context) error {
 	dangling := danglingLinks(p.withoutPresentLogs(paths))
 	isFirstLook := p.watched == nil
 	p.watchVisits(searched)
-	p.times = timesOfFolders(searched, dangling)
+	p.times = p.timesOfFolders(searched, dangling)
 	if isFirstLook {
 		p.noteUnlessContinuous()
 	}

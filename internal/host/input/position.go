@@ -66,9 +66,6 @@ type fileFacts struct {
 
 	// neverHadName says that it was never seen with the log's name (see sourceOf). Earlier releases did not keep that.
 	neverHadName bool
-
-	// links is the sumOfLinks of the log's path, when the head was last seen with it. Earlier releases did not keep that.
-	links int64
 }
 
 func roundUp(offset int64) int64 { return (offset + sizeStep - 1) / sizeStep * sizeStep }
@@ -112,26 +109,24 @@ func (p *position) flags() [5]*bool {
 	return [...]*bool{&p.unended, &p.exact, &p.isCopy, &p.isLeft, &p.isAtRest}
 }
 
-// A position ends after its flags, hasUnnotedChange, boot, isSizedAhead, firstBlock, neverHadName or links: as early as it can.
+// A position ends after its flags, hasUnnotedChange, boot, isSizedAhead, firstBlock or neverHadName: as early as it can.
 const (
 	positionSize          = 69
 	positionSizeWithBoot  = positionSize + 1 + 8
 	positionSizeWithNULs  = positionSizeWithBoot + 2
 	positionSizeWithBlock = positionSizeWithNULs + 8
 	positionSizeWithName  = positionSizeWithBlock + 1
-	positionSizeWithLinks = positionSizeWithName + 8
 )
 
 func (p position) encode() []byte {
-	b := codec.U64(make([]byte, 0, positionSizeWithLinks), p.inode)
+	b := codec.U64(make([]byte, 0, positionSizeWithName), p.inode)
 	for _, n := range p.numbers() {
 		b = codec.I64(b, *n)
 	}
 	for _, flag := range p.flags() {
 		b = codec.Bool(b, *flag)
 	}
-	tellsOfName := p.neverHadName || p.links != 0
-	tellsOfBlock := p.firstBlock != 0 || tellsOfName
+	tellsOfBlock := p.firstBlock != 0 || p.neverHadName
 	tellsOfNULs := p.endsInNULs || p.isSizedAhead || tellsOfBlock
 	if p.hasUnnotedChange || p.boot != 0 || tellsOfNULs {
 		b = codec.Bool(b, p.hasUnnotedChange)
@@ -145,11 +140,8 @@ func (p position) encode() []byte {
 	if tellsOfBlock {
 		b = codec.U64(b, p.firstBlock)
 	}
-	if tellsOfName {
-		b = codec.Bool(b, p.neverHadName)
-	}
-	if p.links != 0 {
-		b = codec.I64(b, p.links)
+	if p.neverHadName {
+		b = codec.Bool(b, true)
 	}
 	return b
 }
@@ -177,11 +169,8 @@ func decodePosition(b []byte) (p position, err error) {
 	if len(b) >= positionSizeWithBlock {
 		p.firstBlock = r.U64()
 	}
-	if len(b) >= positionSizeWithName {
+	if len(b) == positionSizeWithName {
 		p.neverHadName = r.Bool()
-	}
-	if len(b) == positionSizeWithLinks {
-		p.links = r.I64()
 	}
 	hasNeedlessEnd := len(b) > len(p.encode())
 	if r.Done() != nil || hasNeedlessEnd || p.start < 0 || p.lines < 0 || p.size < p.start {
@@ -321,5 +310,5 @@ func (f *follower) savePositions(exact bool) error {
 		}
 		f.vacated = f.vacated[1:]
 	}
-	return nil
+	return f.saveLinks(exact)
 }

@@ -31,10 +31,8 @@ func TestAPositionHasOnlyOneEncoding(t *testing.T) {
 	for _, p.firstBlock = range []uint64{0, 1 << 40} {
 		for _, p.hasUnnotedChange = range []bool{false, true} {
 			for _, p.neverHadName = range []bool{false, true} {
-				for _, p.links = range []int64{0, -1} {
-					if got, err := decodePosition(p.encode()); err != nil || got != p {
-						t.Errorf("%+v came back as %+v, %v", p, got, err)
-					}
+				if got, err := decodePosition(p.encode()); err != nil || got != p {
+					t.Errorf("%+v came back as %+v, %v", p, got, err)
 				}
 			}
 		}
