@@ -23,6 +23,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [fleet-misses-its-tail.md](fleet-misses-its-tail.md) | The whole fleet's slowest saves miss their target |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
 | [four-new-keys-leave-a-backlog-unproven.md](four-new-keys-leave-a-backlog-unproven.md) | A relay's backlog cannot be proven once four of its signers have new keys |
+| [full-relp-window-has-no-finding.md](full-relp-window-has-no-finding.md) | A RELP client whose window is always full is held back with no finding |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
 | [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
