@@ -8,8 +8,11 @@ Fixed.
 
 **Cause.** Before saving the cursor, the writer synced a file, and did nothing for a pipe.
 
-**Fix.** On Linux it waits until the pipe is empty. If the reader has gone, or a stop has waited ten seconds, the cursor stays and the exit code is 1. What a shipper has read and not yet sent cannot be known: only `--post` has its word.
+**Fix.** On Linux it waits until the pipe is empty. If the reader has gone, or reads nothing for three seconds after a stop, the cursor stays and the exit code is 1. A watcher with a cursor writes in the same way, but goes on looking.
+A pipe that is seen to grow has another writer, and a line then counts once it is in it. What a shipper has read and not yet sent cannot be known: only `--post` has its word.
 
 **Cost.** With a cursor, the pipe runs empty once a second, and `--once` ends only when its lines are read.
 
-**Test.** `TestLinesThatDieInAPipeAreNotDelivered`.
+**Test.** `TestLinesThatDieInAPipeAreNotDelivered`, `TestAStopTrustsOnlyAReaderThatGoesOnReading`, `TestAPipeWithAnotherWriterHoldsNothingUp` and `TestAWatchersCursorPassesNoEventInAPipe`.
+
+**Wrong guesses.** An independent tester found three faults in the first fix. A stop gave up on a reader that was only slow, and so repeated lines. A pipe that another program kept full stopped the feed. And the watcher's cursor had no such guard.

@@ -151,7 +151,7 @@ func (o *tailOptions) configure(cmd *cobra.Command, hosts []string) (config tail
 	if given("post") {
 		config.To, err = o.newPoster(cmd, config.Log)
 	} else {
-		config.To = newTailWriter(cmd.Context(), cmd.OutOrStdout(), o.cursor != "")
+		config.To = newLineWriter(cmd.Context(), cmd.OutOrStdout(), o.cursor != "")
 	}
 	return config, err
 }

@@ -1,9 +1,7 @@
 package investigate
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -87,6 +85,7 @@ With --cursor it also tells of those that came while it was not running.`,
 type watching struct {
 	*watchOptions
 	cmd     *cobra.Command
+	out     *lineWriter
 	grant   *trust.Grant
 	watcher *watch.Watcher
 	kept    *watch.Cursor // nil without --cursor
@@ -128,6 +127,7 @@ func (o *watchOptions) run(cmd *cobra.Command) error {
 	defer client.Close()
 	w := &watching{watchOptions: o, cmd: cmd, grant: id.Grant, watcher: watch.New(client, o.limits)}
 	defer w.watcher.Close()
+	w.out = newLineWriter(cmd.Context(), cmd.OutOrStdout(), o.cursor != "")
 	if err := w.readInventory(); err != nil {
 		return err
 	}
@@ -172,18 +172,17 @@ func (w *watching) look(ctx context.Context) ([]watch.Status, error) {
 }
 
 func (w *watching) tellChanges(statuses []watch.Status) error {
-	out := bufio.NewWriter(w.cmd.OutOrStdout())
-	encoder := json.NewEncoder(out)
+	var changes []watch.Status
 	told := make(map[string]watch.Status, len(statuses))
 	for _, s := range statuses {
 		before := w.told[s.Host]
 		if s.State != before.State || s.Life != before.Life || s.NeedsLook != before.NeedsLook {
-			encoder.Encode(s) // Flush returns its error
+			changes = append(changes, s)
 		}
 		told[s.Host] = s
 	}
 	w.told = told
-	return out.Flush()
+	return writeAsLines(w.out, changes)
 }
 
 func (w *watching) lookOnce(ctx context.Context) error {
@@ -233,7 +232,7 @@ func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 			if err := w.tellEvents(events); err != nil {
 				return err
 			}
-			return w.saveCursor()
+			return w.saveCursor(w.out.Secure)
 		}
 		next.failure = errors.Join(err, badInventory, unsaved)
 		w.last.Store(&next)
@@ -243,7 +242,10 @@ func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 		if err := errors.Join(w.tellChanges(next.statuses), w.tellEvents(events)); err != nil {
 			return err
 		}
-		unsaved = w.saveCursor()
+		unsaved = w.saveCursor(w.secureBriefly)
+		if unsaved == errUnread {
+			unsaved = nil // the next look tries again
+		}
 		select {
 		case <-ctx.Done():
 			return nil
@@ -252,12 +254,18 @@ func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 	}
 }
 
+// secureBriefly lets no reader of a pipe hold up the looks, on which the alerts rest.
+func (w *watching) secureBriefly() error {
+	began := time.Now()
+	return w.out.secureWhile(func() bool { return time.Since(began) < time.Second })
+}
+
 // saveCursor follows the writing of all events that were found.
-func (w *watching) saveCursor() error {
+func (w *watching) saveCursor(secure func() error) error {
 	if w.kept == nil {
 		return nil
 	}
-	if err := syncIfRegular(w.cmd.OutOrStdout()); err != nil {
+	if err := secure(); err != nil {
 		return err
 	}
 	return w.kept.Save()

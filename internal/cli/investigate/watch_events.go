@@ -1,7 +1,7 @@
 package investigate
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -22,12 +22,18 @@ var (
 )
 
 func (w *watching) tellEvents(events []watch.Event) error {
-	out := bufio.NewWriter(w.cmd.OutOrStdout())
-	encoder := json.NewEncoder(out)
-	for _, event := range events {
-		encoder.Encode(event) // Flush returns its error
+	return writeAsLines(w.out, events)
+}
+
+func writeAsLines[Value any](out *lineWriter, values []Value) error {
+	var lines bytes.Buffer
+	encoder := json.NewEncoder(&lines)
+	for _, value := range values {
+		if err := encoder.Encode(value); err != nil {
+			return err
+		}
 	}
-	return out.Flush()
+	return out.write(lines.Bytes())
 }
 
 // recentEvents goes by the watcher's own clock, since a thief chooses the time of an event.

@@ -25,6 +25,7 @@ type Poster struct {
 	log    *slog.Logger
 
 	bodyBytes int // the most that the receiver is thought to take
+	lineBytes int // to which it last had a line shortened; zero unless it has taken no longer one since
 	failures  atomic.Uint64
 }
 
@@ -75,7 +76,7 @@ func (p *Poster) Deliver(ctx context.Context, lines []byte) error {
 		isOneLine := len(firstLines(body, 0)) == len(body)
 		var err error
 		if isOneLine {
-			err = p.postLine(posting, body)
+			err = p.postLine(ctx, posting, body)
 		} else {
 			err = p.post(posting, body)
 		}
@@ -103,30 +104,48 @@ func (p *Poster) Deliver(ctx context.Context, lines []byte) error {
 
 // postLine shortens a line that the receiver will not take, since any user of any host could otherwise stop the feed.
 //
-// A receiver may also refuse everything for a while. So a line stays short only if
-// the whole was refused both before and after the short one was taken.
-func (p *Poster) postLine(ctx context.Context, line []byte) error {
+// A receiver may also refuse everything for a while. So a line stays short only if the whole was refused both before and
+// after the short one was taken. Until the receiver has shown such a limit, that takes many refusals, over some seconds.
+func (p *Poster) postLine(running, posting context.Context, line []byte) error {
 	longest := shorten(line, deliveryBytes)
-	err := p.post(ctx, longest)
-	if !mayBeTooLong(err) || len(longest) <= shortestLine {
+	if len(longest) <= shortestLine {
+		return p.post(posting, longest)
+	}
+	triesBefore, triesAfter := triesOfALongLine, triesOfALongLine/2
+	if p.lineBytes != 0 && len(longest) > p.lineBytes {
+		triesBefore, triesAfter = 1, 1
+	}
+	err := p.insist(running, posting, longest, triesBefore)
+	if !mayBeTooLong(err) || running.Err() != nil {
 		return err
 	}
-	err = p.post(ctx, longest)
-	if !mayBeTooLong(err) {
-		return err
-	}
-	for size := len(longest); mayBeTooLong(err) && size > shortestLine; {
+	size := len(longest)
+	for mayBeTooLong(err) && size > shortestLine {
 		size = max(size/2, shortestLine)
-		err = p.post(ctx, shorten(line, size))
+		err = p.post(posting, shorten(line, size))
 	}
 	if err != nil {
 		return err
 	}
-	if err := p.post(ctx, longest); !mayBeTooLong(err) {
+	if err := p.insist(running, posting, longest, triesAfter); !mayBeTooLong(err) {
 		return err
 	}
+	p.lineBytes = size
 	p.log.Warn("the receiver has taken a line only in a shortened form", "bytes", len(line))
 	return nil
+}
+
+// insist posts a line again while it may be too long, after pauses that double.
+func (p *Poster) insist(running, posting context.Context, line []byte, tries int) error {
+	err := p.post(posting, line)
+	for pause := firstPostPause; tries > 1 && mayBeTooLong(err) && sleep(running, pause) == nil; pause *= 2 {
+		err = p.post(posting, line)
+		tries--
+	}
+	if err == nil && len(line) > p.lineBytes {
+		p.lineBytes = 0
+	}
+	return err
 }
 
 // mayBeTooLong knows the statuses with which receivers refuse a long body, or a long line in one.

@@ -118,33 +118,56 @@ func longLine(characters int) string {
 
 func TestALineThatTheReceiverWillNotTakeComesShortened(t *testing.T) {
 	for _, c := range []struct{ limit, status int }{{deliveryBytes, 413}, {64 << 10, 413}, {shortestLine, 400}} {
-		var got []string
+		synctest.Test(t, func(t *testing.T) {
+			var got []string
+			p := posterTo(t, io.Discard, func(_ *http.Request, body string) int {
+				if len(body) > deliveryBytes {
+					t.Fatalf("a body has %d bytes", len(body))
+				}
+				if len(body) > c.limit {
+					return c.status
+				}
+				got = slices.AppendSeq(got, strings.Lines(body))
+				return http.StatusOK
+			})
+			long := longLine(180_000)
+			if err := p.Deliver(t.Context(), []byte("{}\n"+long+"{}\n")); err != nil || len(got) != 3 {
+				t.Fatalf("%+v: %d lines have come (%v)", c, len(got), err)
+			}
+			var short struct {
+				Host, Message string
+				Life, Seq     int
+				From          int    `json:"shortened_from"`
+				Exact         string `json:"message_base64"`
+			}
+			err := json.Unmarshal([]byte(got[1]), &short)
+			isNamed := short.Host == "web" && short.Life == 1 && short.Seq == 7 && short.From == len(long)
+			if err != nil || !isNamed || short.Exact != "" || strings.TrimRight(short.Message, "\x01") != "é" || len(got[1]) < c.limit/3 {
+				t.Errorf("%+v: the line has %d bytes (%v): %.200s", c, len(got[1]), err, got[1])
+			}
+			began := time.Now()
+			if err := p.Deliver(t.Context(), []byte(long)); err != nil || len(got) != 4 || time.Since(began) > 0 {
+				t.Errorf("%+v: a second such line has held up the feed for %v (%v)", c, time.Since(began), err)
+			}
+		})
+	}
+}
+
+func TestAHiccupOfTheReceiverShortensNoLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		var got string
 		p := posterTo(t, io.Discard, func(_ *http.Request, body string) int {
-			if len(body) > deliveryBytes {
-				t.Fatalf("a body has %d bytes", len(body))
+			if time.Since(began) < 5*time.Second {
+				return http.StatusBadRequest
 			}
-			if len(body) > c.limit {
-				return c.status
-			}
-			got = slices.AppendSeq(got, strings.Lines(body))
+			got += body
 			return http.StatusOK
 		})
-		long := longLine(180_000)
-		if err := p.Deliver(t.Context(), []byte("{}\n"+long+"{}\n")); err != nil || len(got) != 3 {
-			t.Fatalf("%+v: %d lines have come (%v)", c, len(got), err)
+		if err := p.Deliver(t.Context(), []byte(longLine(2000))); err != nil || got != longLine(2000) {
+			t.Errorf("%d bytes have come (%v)", len(got), err)
 		}
-		var short struct {
-			Host, Message string
-			Life, Seq     int
-			From          int    `json:"shortened_from"`
-			Exact         string `json:"message_base64"`
-		}
-		err := json.Unmarshal([]byte(got[1]), &short)
-		isNamed := short.Host == "web" && short.Life == 1 && short.Seq == 7 && short.From == len(long)
-		if err != nil || !isNamed || short.Exact != "" || strings.TrimRight(short.Message, "\x01") != "é" || len(got[1]) < c.limit/3 {
-			t.Errorf("%+v: the line has %d bytes (%v): %.200s", c, len(got[1]), err, got[1])
-		}
-	}
+	})
 }
 
 func TestAReceiverThatRefusesAllForAWhileGetsEachLineWhole(t *testing.T) {

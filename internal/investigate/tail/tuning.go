@@ -77,5 +77,6 @@ const (
 	lastPostPatience = 10 * time.Second // once the tail is to stop
 	firstPostPause   = 100 * time.Millisecond
 	longestPostPause = 10 * time.Second
+	triesOfALongLine = 7 // before it is shortened, which takes six seconds
 	longestReply     = 64 << 10
 )
