@@ -325,31 +325,34 @@ func TestALifeIsCutWholeOnlyIfItIsShownToHaveBeenOverByTheDate(t *testing.T) {
 	}
 }
 
-// A hold dates a cut back, perhaps to before the retirement or the purge that let the servers consent to it.
-func TestAHoldDoesNotDateAWholeCutBackToBeforeTheLifeWasOver(t *testing.T) {
-	killed := consentAt(trust.WholeLife)
+// A hold dates a cut back, perhaps to before the retirement. And a purge's date is not that of its publishing.
+func TestOnlyARetirementAsOldAsTheCutStandsInForASighting(t *testing.T) {
+	stopped := consentAt(trust.WholeLife)
+	stopped.Checkpoint = trust.EndIsStop.AsCheckpoint()
+	killed := stopped
 	killed.Checkpoint = trust.EndIsOld.AsCheckpoint()
-	purgedAt := func(ordered time.Time) []trust.Purge {
-		return []trust.Purge{{Enrollment: killed.Enrollment, Ordered: ordered}}
-	}
-	heldSince := date.Add(-time.Hour)
+	registrars := []trust.Registrar{{}}
+	purges := []trust.Purge{{Enrollment: killed.Enrollment, Ordered: date.Add(-time.Hour)}}
 	for name, c := range map[string]struct {
-		cluster trust.Cluster
-		isHeld  bool
-		want    uint32
+		cluster   trust.Cluster
+		consent   expiry.Consent
+		isHeld    bool
+		sightedAt uint32
+		want      uint32
 	}{
-		"retired":                {trust.Cluster{Registrars: []trust.Registrar{{}}}, false, trust.WholeLife},
-		"retired, and held":      {trust.Cluster{Registrars: []trust.Registrar{{}}}, true, 5},
-		"purged before the hold": {trust.Cluster{Purges: purgedAt(heldSince.Add(-time.Hour))}, true, trust.WholeLife},
-		"purged since":           {trust.Cluster{Purges: purgedAt(date)}, true, 5},
+		"retired":             {trust.Cluster{Registrars: registrars}, killed, false, 5, trust.WholeLife},
+		"retired, and held":   {trust.Cluster{Registrars: registrars}, killed, true, 5, 5},
+		"purged after a stop": {trust.Cluster{Purges: purges}, stopped, false, 5, 5},
+		"purged, and retired": {trust.Cluster{Purges: purges, Registrars: registrars}, killed, false, 5, 5},
+		"purged, and seen so": {trust.Cluster{Purges: purges}, killed, false, trust.WholeLife, trust.WholeLife},
 	} {
 		w := fixture.New()
-		plan := planOf(t, w, answersOf(w, 7, consentAt(5), killed))
+		plan := planOf(t, w, answersOf(w, 7, consentAt(5), c.consent))
 		plan.Cluster = &c.cluster
 		if c.isHeld {
-			plan.Cuts[0].Backdate(plan.Cluster, heldSince)
+			plan.Cuts[0].Backdate(plan.Cluster, date.Add(-time.Hour))
 		}
-		if err := plan.KeepUndatedEnds(func(func(*expiry.Sighting, error) bool) {}); err != nil {
+		if err := plan.KeepUndatedEnds(func(yield func(*expiry.Sighting, error) bool) { yield(seenAt(c.sightedAt, date), nil) }); err != nil {
 			t.Fatal(err)
 		}
 		if len(plan.Cuts) != 1 || plan.Cuts[0].Epoch != c.want {

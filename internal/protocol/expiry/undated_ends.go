@@ -11,8 +11,8 @@ import (
 // KeepUndatedEnds leaves a life its last epoch, unless that life is shown to have been over by the date of its whole cut (R33).
 //
 // A rebuild counts such a life as stopped from that date. But a host that was cut off can seal entries until it is
-// revoked, and the servers' dates do not say when that was. A clean stop does, as do the dates of a retirement and
-// of a purge (IsOverSince). Otherwise it takes a dated sighting in which the life was already revoked.
+// revoked, and the servers' dates do not say when that was. A clean stop does, as does the date of a retirement
+// (IsOverSince). Otherwise it takes a dated sighting in which the life was already revoked.
 func (p *Plan) KeepUndatedEnds(sightings Sightings) error {
 	if !slices.ContainsFunc(p.Cuts, func(cut trust.Cut) bool { return p.hasUndatedEnd(&cut) }) {
 		return nil
@@ -46,12 +46,10 @@ func (p *Plan) KeepUndatedEnds(sightings Sightings) error {
 }
 
 func (p *Plan) hasUndatedEnd(cut *trust.Cut) bool {
-	if cut.Epoch != trust.WholeLife || trust.EndingIn(cut.Checkpoint) == trust.EndIsStop {
-		return false
-	}
-	if purge, isPurged := p.Cluster.PurgeOf(cut.Enrollment); isPurged {
-		return purge.Ordered.After(cut.Date)
-	}
+	// A purge may have been published long after its date, and hides what was saved meanwhile, even after a stop.
+	_, isPurged := p.Cluster.PurgeOf(cut.Enrollment)
+	hasStopped := trust.EndingIn(cut.Checkpoint) == trust.EndIsStop
 	// The servers have compared a retirement with the plan's date, and not with an earlier one that a hold gave the cut.
-	return !p.Cluster.HasRegistrars() || cut.Date.Before(p.Date)
+	wasRetired := p.Cluster.HasRegistrars() && !cut.Date.Before(p.Date)
+	return cut.Epoch == trust.WholeLife && (isPurged || !hasStopped && !wasRetired)
 }
