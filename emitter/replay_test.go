@@ -3,6 +3,7 @@ package emitter_test
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,19 +11,42 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// startCounting starts a server that has run before, and returns what reads its counters.
+// reopen opens a server that has run before.
+func (w *world) reopen(n int, metrics prometheus.Registerer) *server.Server {
+	return must(server.Open(server.Config{
+		Cluster: must(identity.LoadCluster(w.File()))(w.t), Identity: must(identity.Load(w.Identity(n)))(w.t),
+		Data: w.Data(n), Now: w.now, Machine: testMachine{}, Store: store.Options{FS: w.disks[n]}, Metrics: metrics,
+	}))(w.t)
+}
+
+// startServingSharesIf starts such a server, which hangs up on every fetch while something is false.
+func (w *world) startServingSharesIf(n int, serves *atomic.Bool) {
+	story := &hostile.Story{Honest: true, Manner: func(question wire.Kind) hostile.Manner {
+		if question == wire.KindFetch && !serves.Load() {
+			return hostile.HangUp
+		}
+		return hostile.Prompt
+	}}
+	s := w.reopen(n, prometheus.NewRegistry())
+	front := hostile.NewFront(s, must(identity.Load(w.Identity(n)))(w.t), new(hostile.Ring), func(*wire.Caller, string) *hostile.Story { return story })
+	w.serve(n, func(ctx context.Context, l net.Listener) {
+		front.Serve(ctx, l)
+		s.Close()
+	})
+}
+
+// startCounting starts such a server, and returns what reads its counters.
 func (w *world) startCounting(n int) (counter func(name string) int) {
 	registry := prometheus.NewRegistry()
-	s := must(server.Open(server.Config{
-		Cluster: must(identity.LoadCluster(w.File()))(w.t), Identity: must(identity.Load(w.Identity(n)))(w.t),
-		Data: w.Data(n), Now: w.now, Machine: testMachine{}, Store: store.Options{FS: w.disks[n]}, Metrics: registry,
-	}))(w.t)
+	s := w.reopen(n, registry)
 	w.serve(n, func(ctx context.Context, l net.Listener) {
 		s.Serve(ctx, l)
 		s.Close()
@@ -57,13 +81,22 @@ func TestServersThatReturnAreFilledByTheRelayOrElseByTheirPeers(t *testing.T) {
 				w.honestRelays(0)
 			}
 
+			// Repair would race the replay, so the seven serve no shares while the relay has its turn.
 			seven := cluster.All()[:7]
+			var servesShares atomic.Bool
+			servesShares.Store(isRelayRestarted)
+			w.stop(seven...)
+			for _, server := range seven {
+				w.startServingSharesIf(server, &servesShares)
+			}
 			w.start(7, 8)
 			counter := w.startCounting(9)
+			time.Sleep(5 * time.Second)
+			servesShares.Store(true)
 			check(t, w.WaitReady(w.ctx, cluster.All()...))
 			time.Sleep(5 * time.Second)
 			replayed, repaired := counter("replayed_entries_total"), counter("repaired_entries_total")
-			if replayed+repaired != len(want) || isRelayRestarted && replayed > 0 {
+			if isRelayRestarted && repaired != len(want) || !isRelayRestarted && replayed != len(want) {
 				t.Errorf("%d entries were replayed, and %d repaired", replayed, repaired)
 			}
 			w.stop(seven[:6]...)
