@@ -44,4 +44,4 @@ Events need no such condition, since one signature shows them.
   A single program that logs nothing looks the same whether it is idle or silenced.
 - **`--post` takes `http://`.** That is no default: somebody has typed it, and receivers on a private network often have nothing else. Beyond the loopback, `tail` says at its start that the entries travel in the clear.
 
-`tail --once` without `--since` or a cursor is now refused, since its exit code 0 said nothing. Without a cursor, a name that fits no host gives 5 in the place of 0.
+`tail --once` without `--since` or a cursor is now refused, since its exit code 0 said nothing. Without a cursor, a name or a grant that fits no host gives 5 in the place of 0.

@@ -12,6 +12,7 @@ Fixed.
 
 **Cost.** One more question at each look for a life with a lasting hole, and one file write. Beyond 64 separate holes in one life, the oldest is given up.
 
-**Test.** `TestAWatcherComesBackForALateBacklog` and `TestAWatcherWithACursorTellsOfTheTimeWithoutIt`.
+**Test.** `TestAWatcherComesBackForALateBacklog`, `TestAWatcherWithACursorRepeatsNoEvent` and `TestAWatcherWithACursorTellsOfTheTimeWithoutIt`.
 
 **Wrong guesses.** We thought of beginning 15 minutes back at each start, which needs no file. That raises old alerts again, and still misses a longer stop.
+The first cursor lacked the events of epochs that were still unread, and an independent tester had those repeated after a clean end.

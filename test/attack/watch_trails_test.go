@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/investigate/watch"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -181,6 +182,25 @@ func TestAWatcherWithACursorTellsOfTheTimeWithoutIt(t *testing.T) {
 		}
 		w.look(t)
 		if len(w.events) != 2 || w.events[0].Kind != watch.Crashed || w.events[1].Kind != watch.Trouble {
+			t.Errorf("it tells of %+v", w.events)
+		}
+	})
+}
+
+// Only one server gives the epoch, so it is still unread when the watcher ends.
+func TestAWatcherWithACursorRepeatsNoEvent(t *testing.T) {
+	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+		s.startAll(t)
+		h := s.host("web")
+		w := s.newKeptWatcher(t)
+		s.tell(everyone&^servers(5), w.key, rewriting(func(e *hostile.Epoch) { e.Shares = nil }))
+		h.epochNow(t, true, chain.More)
+		h.epochNow(t, false, chain.Turn)
+		for range 3 {
+			w.look(t)
+			w.restart(t)
+		}
+		if len(w.events) != 2 {
 			t.Errorf("it tells of %+v", w.events)
 		}
 	})

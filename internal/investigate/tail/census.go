@@ -45,6 +45,9 @@ func (t *Tail) takeCensus(ctx context.Context) (isComplete bool, err error) {
 	if text, isUnmatched := t.hosts.Unmatched(gather.HostsOf(named)); isUnmatched {
 		t.config.Log.Warn("no host of that name has written yet", "hosts", text)
 		t.hasUnknownHost = true
+	} else if len(named) == 0 {
+		t.config.Log.Warn("no host that the grant covers has written yet")
+		t.hasUnknownHost = true
 	}
 	return true, t.output.send(ctx, &chunk{lines: t.nameLeftOut(list.LeftOutUpTo), listedAt: began})
 }

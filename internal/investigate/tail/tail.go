@@ -64,7 +64,7 @@ type Tail struct {
 	rebuilds      chan struct{} // has a place for each that may run
 	rebuildsAhead atomic.Int64  // that run, or wait for a place
 
-	hasUnknownHost bool // a name or a glob has fitted no host in some census
+	hasUnknownHost bool // a name, a glob or the grant has fitted no host in some census
 
 	counts counts
 	status atomic.Pointer[Status]
@@ -136,7 +136,7 @@ type Outcome struct {
 	IsDamaged     bool
 	AwaitsServers bool     // those that are away may have more
 	Barred        []string // the hosts with epochs that the grant's dates do not open, in no order
-	// HasUnknownHost means that a name or a glob fits no host. With a cursor that is no fault, since a later run takes all of such a host.
+	// HasUnknownHost means that a name, a glob or the grant fits no host. With a cursor that is no fault, since a later run takes all of such a host.
 	HasUnknownHost bool
 }
 

@@ -39,9 +39,17 @@ type cursorLife struct {
 	Host     string        `json:"host"`
 	Life     uint32        `json:"life"`
 	Next     uint32        `json:"next"`
+	Told     []cursorEpoch `json:"told,omitempty"`
 	OldEpoch uint32        `json:"old_epoch,omitzero"`
 	OldIndex uint32        `json:"old_index,omitzero"`
 	Unread   []chain.Range `json:"unread,omitempty"`
+}
+
+// A cursorEpoch is still to be read, and has had an event already.
+type cursorEpoch struct {
+	Epoch      uint32 `json:"epoch"`
+	IsTroubled bool   `json:"troubled,omitzero"`
+	LastPart   []byte `json:"last_part,omitempty"` // if its end has been told
 }
 
 // OpenCursor comes before the first look. It saves a new cursor at once, so that "now" stays the same after a kill.
@@ -87,6 +95,11 @@ func (c *Cursor) load() error {
 	for _, l := range file.Lives {
 		t := newTrail(chain.Stream{Host: l.Host, Life: l.Life}, chain.Position{Epoch: l.OldEpoch, Index: l.OldIndex})
 		t.next, t.unread = l.Next, l.Unread
+		for _, told := range l.Told {
+			facts := t.factsOf(told.Epoch)
+			facts.isTroubled = told.IsTroubled
+			copy(facts.lastPart[:], told.LastPart)
+		}
 		w.trails[t.stream] = t
 	}
 	return nil
@@ -107,8 +120,17 @@ func (l cursorLife) isMalformed() bool {
 func (c *Cursor) Save() error {
 	file := cursorFile{Format: cursorFormat, Authority: c.authority(), Since: c.watcher.listedAt.UTC()}
 	for stream, t := range c.watcher.trails {
-		old := t.troubleToldUpTo()
-		file.Lives = append(file.Lives, cursorLife{Host: stream.Host, Life: stream.Life, Next: t.next, OldEpoch: old.Epoch, OldIndex: old.Index, Unread: t.unread})
+		l := cursorLife{Host: stream.Host, Life: stream.Life, Next: t.next, OldEpoch: t.old.Epoch, OldIndex: t.old.Index, Unread: t.unread}
+		for epoch, facts := range t.known {
+			told := cursorEpoch{Epoch: epoch, IsTroubled: facts.isTroubled}
+			if facts.lastPart != (chain.Hash{}) && !facts.restart.isPending() {
+				told.LastPart = facts.lastPart[:]
+			}
+			if told.IsTroubled || told.LastPart != nil {
+				l.Told = append(l.Told, told)
+			}
+		}
+		file.Lives = append(file.Lives, l)
 	}
 	encoded, err := json.Marshal(file)
 	if err != nil {
