@@ -10,11 +10,22 @@ import time
 from typing import Any
 
 from investigators import COMMAND_LIMIT, Investigators
-from record import now
+from record import expected_digest, now, text
 from searches import line_of
 from world import Process, until
 
 LONG_AGO = "2020-01-01"
+LARGEST_BODY = 2**20
+
+
+def whole_line_of(e: dict) -> list:
+    """A line that no body can hold counts as its entry, if it is marked, and has the true beginning for nearly a whole body."""
+    line = line_of(e)
+    client, n, message = line[3], line[4], e["message"].encode()
+    had_to_be_cut = e.get("shortened_from", 0) > LARGEST_BODY and len(message) > LARGEST_BODY - 1000
+    if had_to_be_cut and client and text(client, n).startswith(message):
+        line[5] = expected_digest(client, n)
+    return line
 
 
 def add_lines(event: dict, data: bytes) -> None:
@@ -24,7 +35,7 @@ def add_lines(event: dict, data: bytes) -> None:
         if "finding" in e:
             event["findings"].append({**e["finding"], "host": e["host"]})
         else:
-            event["lines"].append(line_of(e))
+            event["lines"].append(whole_line_of(e) if event["feed"] == "post" else line_of(e))
 
 
 class Receiver(http.server.ThreadingHTTPServer):
