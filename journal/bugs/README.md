@@ -48,6 +48,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
 | [planted-bugs-go-unreached.md](planted-bugs-go-unreached.md) | The simulator did not reach five planted bugs |
 | [promises-without-a-test.md](promises-without-a-test.md) | Some promises and ordinary faults have never been tested |
+| [purge-spoils-the-fleet-for-ever.md](purge-spoils-the-fleet-for-ever.md) | After one purge, no search or audit of the fleet exits with 0 again |
 | [purged-bytes-can-stay.md](purged-bytes-can-stay.md) | Some purged or expired bytes stay on a disk or in a bucket |
 | [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
 | [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
@@ -573,7 +574,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [purge-makes-a-thiefs-batch-valid.md](purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash made a thief's batch valid |
 | [purge-of-a-twin-after-a-failed-read.md](purge-of-a-twin-after-a-failed-read.md) | A purge of a twin deletes the holder's saved data, if a start has not seen the holder's checkpoints |
 | [purge-of-a-twin.md](purge-of-a-twin.md) | A purge of a twin deletes the holder's saved data, if that has moved to the remote store |
-| [purge-spoils-the-fleet-for-ever.md](purge-spoils-the-fleet-for-ever.md) | After one purge, no search or audit of the fleet exits with 0 again |
 | [purged-data-moves-to-the-bucket.md](purged-data-moves-to-the-bucket.md) | Purged data stays in the bucket if its segment moves during or after the purge |
 | [purged-version-stays-behind-a-marker.md](purged-version-stays-behind-a-marker.md) | A purged version stayed behind a delete marker |
 | [put-off-turn-and-a-clock-step.md](put-off-turn-and-a-clock-step.md) | A clock that stepped back kept an entry under an old cluster file |

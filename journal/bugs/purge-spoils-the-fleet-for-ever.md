@@ -1,6 +1,14 @@
 # After one purge, no search or audit of the fleet exits with 0 again
 
-Fixed.
+Open in part.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** If a life is purged from its first epoch and its host is never reinstalled, later searches and audits of the fleet can exit with 4 for good. A search also names every purge of a host as a blind spot, whatever its window.
+
+**What to do.** Purge from epoch 2, or enroll that name again and let it write.
+
+**Shown by.** `TestAPurgeOfAHostsOnlyLifeDamagesNoLaterWindowOfTheFleet`.
 
 **Found by** an independent tester.
 
@@ -15,5 +23,8 @@ The weaker excuse, that a life has long been silent, does not count, since the p
 The order's own date would have been simpler, but proves nothing: a thief can write until the revocation is published.
 
 **Cost.** Old evidence of such a window gets a better verdict. If a life is purged from its first epoch, no checkpoint shows which revocations it knew of, so it is excused only if it was revoked by its number, as the runbook does.
+
+**What remains.** A second tester found that a life without a checkpoint is never cut whole, and has no later life to excuse it. Such a life could be cut whole, or any host's receipts could excuse it.
+The blind spot stays because nothing shows what times the purged epochs claimed.
 
 **Test.** `TestAPurgeDamagesNoWindowThatBeginsAfterItsLifeWasRefused` in `test/verifier`. Only the tester's script, on a moved clock, has tried the whole cut and the lists.

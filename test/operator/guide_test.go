@@ -200,14 +200,15 @@ func (m *machine) start(unit string) {
 	t := m.site.t
 	text := strings.ReplaceAll(m.localize(readFile(t, m.root, "etc/systemd/system", unit+".service")), "\\\n", " ")
 	setting := func(key string) string { return strings.Join(settingsOf(text, key), " ") }
-	must(t, os.MkdirAll(filepath.Join(m.root, "var/lib", setting("StateDirectory")), 0o700))
+	state := filepath.Join(m.root, "var/lib", setting("StateDirectory"))
+	must(t, os.MkdirAll(state, 0o700))
 	credentials := t.TempDir()
 	for _, credential := range settingsOf(text, "LoadCredential") {
 		name, source, _ := strings.Cut(credential, ":")
 		must(t, os.WriteFile(filepath.Join(credentials, name), []byte(readFile(t, source)), 0o400))
 	}
 	args := strings.Fields(os.Expand(setting("ExecStart"), func(name string) string {
-		return map[string]string{"CREDENTIALS_DIRECTORY": credentials}[name]
+		return map[string]string{"CREDENTIALS_DIRECTORY": credentials, "STATE_DIRECTORY": state}[name]
 	}))
 	socket, err := net.ListenPacket("unixgram", "@shardwitness-"+m.address)
 	must(t, err)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -50,4 +51,32 @@ func TestAPurgeDamagesNoWindowThatBeginsAfterItsLifeWasRefused(t *testing.T) {
 		run("audit", "--cluster", current, "--identity", d.c.Investigator(), "--since", later, host)
 	}
 	d.compare("purged")
+}
+
+// Promise 21. The host is never reinstalled, so only another host's receipts show that the servers have its revocation.
+func TestAPurgeOfAHostsOnlyLifeDamagesNoLaterWindowOfTheFleet(t *testing.T) {
+	t.Parallel()
+	d := newDocket(t, "bogus", "honest")
+	current := filepath.Join(d.c.Authority(), "cluster.json")
+	d.emit("bogus", "flood\n")
+	for _, args := range [][]string{
+		{"revoke", "--authority", d.c.Authority(), "host", "bogus", "--life", "1"},
+		{"purge", "--authority", d.c.Authority(), "bogus", "--life", "1", "--from-epoch", "1", "--yes"},
+		{"publish", "--cluster", current, "--identity", d.c.Investigator(), "--timeout", "3m"},
+	} {
+		if out := labtest.Run(t, nil, d.c.Programs.Shardwitness(), args...); out.Exit != 0 {
+			t.Fatalf("%v: exit %d\n%s", args, out.Exit, out.Stderr)
+		}
+	}
+	d.emit("honest", "after the purge\n")
+	d.emit("honest", "and restarted\n")
+	later := time.Now().UTC().Format(time.RFC3339Nano)
+	d.emit("honest", "later\n")
+
+	out := labtest.Run(t, nil, d.c.Programs.Shardwitness(), "audit", "--cluster", current, "--identity", d.c.Investigator(), "--since", later)
+	knownbug.Expect(t, "only a later life of the same host, or a whole cut, excuses a purge", func(t testing.TB) {
+		if out.Exit == 4 {
+			t.Errorf("the audit says:\n%s", out.Stdout)
+		}
+	})
 }
