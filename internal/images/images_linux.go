@@ -94,6 +94,11 @@ func (s *Set) open(ctx context.Context, given *trust.Cluster) error {
 	if given.Supersedes(cluster) {
 		s.warn("some images are from before a re-keying, so version %d of the cluster file is used: what the authority has ordered since is not applied", cluster.Version)
 	}
+	purged := purgedSince(cluster, given, heard)
+	if len(purged) > 0 {
+		s.warn("the authority has purged entries of %.300s since version %d of the cluster file: the images still give those, and no verdict on such a host",
+			strings.Join(purged, ", "), cluster.Version)
+	}
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return err
@@ -114,7 +119,7 @@ func (s *Set) open(ctx context.Context, given *trust.Cluster) error {
 	var signatures []trust.ImageSignature
 	var ends []time.Time
 	for _, p := range s.serving {
-		p.tell(serveOrder{Counts: s.counts(p)})
+		p.tell(serveOrder{Counts: s.counts(p), ButNotFor: purged})
 		s.Servers = append(s.Servers, p.server())
 		signatures = append(signatures, p.opened.Signature)
 		ends = append(ends, p.opened.End)

@@ -2,6 +2,7 @@ package images
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -15,8 +16,8 @@ import (
 //
 // That is the newest that is known, so that an old image undoes no purge or revocation. But servers are re-keyed
 // after a seizure, and an image can sign nothing under a file that has replaced its key. So the given file yields
-// to the images' own newest if it would shut one of them out. That yields in turn only if it would
-// shut out more than three, so forged images cannot bring back a file that the honest ones had left behind.
+// to the images' own newest if it would shut one of them out and has no new orders, or if it would leave no verdict. That yields in
+// turn only if it would shut out more than three, so forged images cannot bring back a file that the honest ones had left behind.
 func chooseCluster(given *trust.Cluster, heard []*process) *trust.Cluster {
 	serversUnder := func(file *trust.Cluster) int {
 		var servers disperse.Set
@@ -45,10 +46,46 @@ func chooseCluster(given *trust.Cluster, heard []*process) *trust.Cluster {
 			newest = file
 		}
 	}
-	if newest == nil || !newest.Supersedes(given) && serversUnder(given) >= serversUnder(newest) {
+	if newest == nil || newest.Supersedes(given) {
+		return cmp.Or(newest, given)
+	}
+	needed := serversUnder(newest)
+	if !haveSameOrders(given, newest) {
+		needed = min(needed, disperse.Quorum)
+	}
+	if serversUnder(given) >= needed {
 		return given
 	}
 	return newest
+}
+
+// haveSameOrders compares what bears on the lives that two files' servers show.
+func haveSameOrders(a, b *trust.Cluster) bool {
+	ordersOf := func(c *trust.Cluster) []any { return []any{c.Purges, c.Holds, c.Revocations, c.Revoked, c.Registrars} }
+	return reflect.DeepEqual(ordersOf(a), ordersOf(b))
+}
+
+// purgedSince returns the hosts that the given file or an image's has purged, and the chosen one has not.
+// A purged life is never intact (R27), so no image may testify about them.
+func purgedSince(chosen, given *trust.Cluster, heard []*process) (hosts []string) {
+	files := []*trust.Cluster{given}
+	for _, p := range heard {
+		if file, err := given.ParseVersion(p.kept.Cluster); err == nil {
+			files = append(files, file)
+		}
+	}
+	for _, file := range files {
+		for _, order := range file.Purges {
+			isSame := func(known trust.Purge) bool {
+				return known.Enrollment == order.Enrollment && known.FromEpoch == order.FromEpoch
+			}
+			if file.Supersedes(chosen) && !slices.ContainsFunc(chosen.Purges, isSame) {
+				hosts = append(hosts, order.Host)
+			}
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
 }
 
 // serverUnder returns the server whose key in force an image has, or -1.

@@ -39,7 +39,10 @@ type (
 		End         time.Time
 		MayHoldMore bool
 	}
-	serveOrder struct{ Counts bool }
+	serveOrder struct {
+		Counts    bool
+		ButNotFor []string // hosts
+	}
 )
 
 // callsDescriptor is the first after the standard three.
@@ -104,7 +107,7 @@ func serve(image Image, from *gob.Decoder, to *gob.Encoder) error {
 		return err
 	}
 	if order.Counts {
-		s.CountImage()
+		s.CountImage(order.ButNotFor...)
 	}
 	calls, err := listenOn(os.NewFile(callsDescriptor, "calls"))
 	if err != nil {

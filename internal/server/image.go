@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -19,6 +20,8 @@ import (
 type image struct {
 	reader *trust.Grant
 	state  chain.State
+	// unvouched are the hosts for which it stays starting.
+	unvouched []string
 }
 
 // OpenImage is Open for an image. The machine's disk has to refuse all changes.
@@ -54,8 +57,8 @@ func (s *Server) ImageEnd() time.Time {
 // ImageMayHoldMore reports whether an image has files that its store could not take in. It then denies nothing.
 func (s *Server) ImageMayHoldMore() bool { return s.store.MayHoldMore() }
 
-// CountImage has an image's word count as that of a ready server. It comes before Serve.
-func (s *Server) CountImage() { s.image.state = chain.Ready }
+// CountImage has an image's word count as that of a ready server, except on some hosts. It comes before Serve.
+func (s *Server) CountImage(except ...string) { s.image.state, s.image.unvouched = chain.Ready, except }
 
 // SignForImage signs the grant of the image's reader with the server's key.
 func (s *Server) SignForImage() trust.ImageSignature {
@@ -80,8 +83,11 @@ func (s *Server) state() chain.State {
 
 // stateFor is state for one host.
 func (s *Server) stateFor(host string) chain.State {
-	if s.image != nil {
-		return s.image.state
+	if s.image == nil {
+		return s.repairer.StateFor(host)
 	}
-	return s.repairer.StateFor(host)
+	if slices.Contains(s.image.unvouched, host) {
+		return chain.Starting
+	}
+	return s.image.state
 }

@@ -10,8 +10,10 @@ Fixed.
 
 **What is not covered.** A server that is refilled uploads old entries late, since its disks cannot hold them. Their lock then outlasts the retention, and `status` says so.
 
-**Cost.** What a legal hold keeps past its expiry stays on the disks for as long as they have room.
+**A wrong first fix.** Such segments stayed until only an eighth of the data folder's disk was free. A tester placed a large hold, and the disk filled past the quarter at which hosts are held back. Now a filling disk keeps at most a 32nd of itself back.
 
-**Test.** `TestWhatAnExpiryLeavesIsNotLockedAnew` and `TestALockIsAFaultOnlyIfItKeepsWhatHasExpired` in `internal/server/store`.
+**Cost.** What a legal hold keeps past its expiry stays on the disks for as long as they have room. Beyond that it is locked anew.
+
+**Test.** `TestWhatAnExpiryLeavesIsNotLockedAnew`, `TestMuchThatAnExpiryLeavesMovesFromAFillingDiskAlthoughItIsLockedAnew` and `TestALockIsAFaultOnlyIfItKeepsWhatHasExpired` in `internal/server/store`.
 
 **Found by** an independent tester.

@@ -7,6 +7,7 @@ Fixed.
 **Cause.** A kept result was checked for purges and new lives, and not for its end.
 
 **Fix.** A result is kept only if no life goes further now than it was read, or the reading had passed the end of its range. The audit that looks for purges already shows that.
+The first fix compared only the numbers of entries, and a tester showed that a run without any stayed unseen. So the last stop and the last sealed time count too.
 
 By that rule alone, a run over running hosts could never be resumed. So a run that resumes an unfinished one keeps that run's `open` hosts, which claim no end, and counts those that are behind.
 

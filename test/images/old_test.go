@@ -2,6 +2,7 @@ package images
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -63,6 +64,27 @@ func TestImagesOpenAfterTheirServersWereRekeyed(t *testing.T) {
 		r.expect(out, 0, said)
 		r.expect(r.run("verify", evidence), 0, "has revoked the key")
 	}
+}
+
+func TestNoRekeyingLetsImagesPassOverALaterPurge(t *testing.T) {
+	t.Parallel()
+	r := rig{t, labtest.Up(t, "web-1", "db-1")}
+	r.emit("web-1", 1, 10)
+	r.emit("db-1", 1, 10)
+	images := r.seize()
+	for _, order := range [][]string{{"revoke", "host", "web-1"}, {"purge", "web-1", "--life", "1", "--from-epoch", "1"}} {
+		r.expect(labtest.Run(t, nil, r.c.Programs.Shardwitness(), append(order, "--authority", r.c.Authority(), "--yes")...), 0, "")
+	}
+	for n := range 3 {
+		r.rekey(n)
+	}
+	if got := r.rebuilt(images, "web-1"); got.Exit != 4 || got.Entries > 0 {
+		t.Errorf("with three keys replaced, the images give: %s", got.Stderr)
+	}
+	r.rekey(3)
+	r.expect(r.read(images, "rebuild", "web-1"), 3, "has purged entries of web-1")
+	r.expect(r.read(images, "search", "-e", "x"), 3, "has purged entries of web-1")
+	r.expect(r.read(images, "rebuild", "db-1"), 0, "intact")
 }
 
 func TestImagesDenyNothingOfALaterPeriod(t *testing.T) {
@@ -131,4 +153,12 @@ func TestARepeatedRebuildOfAllGivesWhatWasSavedSince(t *testing.T) {
 	resumed()
 	rebuildAll("all", 5, 31, 2, 1)
 	rebuildAll("all", 5, 32, 1, 0)
+
+	// Neither a stop nor a further run has to bring an entry.
+	must(t, errors.Join(stdin.Close(), emit.Wait()))
+	r.awaitLevel()
+	rebuildAll("all", 0, 32, 1, 0)
+	r.emit("db-1", 1, 0)
+	rebuildAll("all", 0, 32, 1, 0)
+	rebuildAll("all", 0, 32, 2, 0)
 }

@@ -47,11 +47,30 @@ func (f *folder) hasGoneOn(before, present *rebuild.Report) bool {
 	hadEnded := !asked.Until.IsZero() && asked.Until.Before(before.Rebuilt)
 	for _, then := range before.Lives {
 		isPastTheNumbers := asked.To != 0 && then.Next > asked.To
-		isPastThePeriod := hadEnded && !then.Stopped && before.Count(rebuild.OpenEnd) == 0
-		goesFurther := func(now rebuild.Life) bool { return now.Life == then.Life && now.Next > then.Next }
+		isItsOpenEnd := func(f rebuild.Finding) bool {
+			return f.Kind == rebuild.OpenEnd && f.Life == then.Life && f.First >= then.Next
+		}
+		mayEndOpen := before.Omitted[rebuild.OpenEnd] > 0 || slices.ContainsFunc(before.Findings, isItsOpenEnd)
+		isPastThePeriod := hadEnded && !then.Stopped && !mayEndOpen
+		goesFurther := func(now rebuild.Life) bool {
+			// A run may have sealed only notes, or nothing but its start or its stop.
+			hasSealedMore := now.Stopped != then.Stopped || lastSealed(present, now).After(lastSealed(before, then))
+			return now.Life == then.Life && (now.Next > then.Next || hasSealedMore)
+		}
 		if !isPastTheNumbers && !isPastThePeriod && slices.ContainsFunc(present.Lives, goesFurther) {
 			return true
 		}
 	}
 	return false
+}
+
+// lastSealed returns the host's time at the end of a life, as far as a report shows it.
+func lastSealed(report *rebuild.Report, life rebuild.Life) time.Time {
+	last := life.StoppedAt
+	for _, f := range report.Findings {
+		if f.Kind == rebuild.OpenEnd && f.Life == life.Life && f.Time.After(last) {
+			last = f.Time
+		}
+	}
+	return last
 }

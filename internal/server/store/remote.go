@@ -41,12 +41,17 @@ func (s *Store) moveWhatIsDue() (failure error) {
 		underWay--
 		areDisksFilling = s.areDisksFilling()
 	}
+	var keptBack int64 // from a lock, in the data folder
 	for c := range s.candidates() {
 		s.holdRoomToMove(c.segments[0])
 		lacksRoom := areDisksFilling && (c.segments[0].onDisk && s.usesDisks() || s.isFilling())
 		isDue := c.written() < before || lacksRoom
 		if s.wouldOutlastExpiry(c) {
-			isDue = lacksRoom && (c.segments[0].onDisk || s.AwaitsMoves())
+			isOverItsRoom := keptBack+blockBytesOf(c.segments) > s.total.Load()/keptFromLocks
+			isDue = lacksRoom && (c.segments[0].onDisk || isOverItsRoom || s.AwaitsMoves())
+			if !isDue && !c.segments[0].onDisk {
+				keptBack += blockBytesOf(c.segments)
+			}
 		}
 		if !isDue {
 			continue
@@ -67,7 +72,7 @@ func (s *Store) moveWhatIsDue() (failure error) {
 }
 
 // wouldOutlastExpiry reports whether the bucket would lock anew what an expiry has left of a segment. That is due
-// with the next expiry or the end of a hold, and would then stay for a whole further lock. So it moves only as a last resort.
+// with the next expiry or the end of a hold, and would then stay for a whole further lock. So it moves only for lack of room.
 func (s *Store) wouldOutlastExpiry(c candidate) bool {
 	cuts := s.Cuts()
 	isReached := func(f *file) bool { return f.Oldest <= cuts.latestDate+mergePeriod }

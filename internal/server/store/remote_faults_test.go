@@ -183,6 +183,26 @@ func TestWhatAnExpiryLeavesIsNotLockedAnew(t *testing.T) {
 	}
 }
 
+// A smallDisk has a quarter of its room left, and one segment is more than a 32nd of it.
+type smallDisk struct{ durable.FS }
+
+func (smallDisk) Space(string) (free, total int64, err error) { return 1 << 20, 4 << 20, nil }
+
+// R27 holds hosts back once under a quarter is free.
+func TestMuchThatAnExpiryLeavesMovesFromAFillingDiskAlthoughItIsLockedAnew(t *testing.T) {
+	t.Parallel()
+	options, h := withLockedBucket(t, startS3(t)), newHost(0)
+	options.FS = smallDisk{durable.OS}
+	s := open(t, t.TempDir(), options)
+	must(t, s.bucket.client.SetObjectLockConfig(t.Context(), "locked", new(minio.Compliance), new(uint(80)), new(minio.Days)))
+	must(t, s.Append(aged(100*day, h.epochs(4, 100))))
+	settle(t, s)
+	must(t, errors.Join(s.AddCuts(cutOf(h, 2, 90*day)), s.expire(), s.probeRemote(), s.moveSegments()))
+	if stats := s.Stats(); stats.RemoteBytes < 4<<20/keptFromLocks {
+		t.Errorf("%+v", stats)
+	}
+}
+
 func TestALockIsAFaultOnlyIfItKeepsWhatHasExpired(t *testing.T) {
 	t.Parallel()
 	remote, h, dir := startS3(t), newHost(0), t.TempDir()
