@@ -3,6 +3,7 @@ package rebuild
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -285,4 +286,19 @@ func TestAWholeCutWithAnUnsureEndAccountsForAllLaterNumbers(t *testing.T) {
 	shown.run(t, chain.Whole, nil).is(t, "open; valid; expired 1-6; expired 7; open-end 7")
 	shown.run(t, numbers(9, 12), nil).is(t, "open; valid; expired 9; open-end 9")
 	shown.run(t, numbers(1, 3), nil).is(t, "intact; valid; expired 1-3")
+}
+
+// Promises 24 and 80. A rotated file rests through the second run, and the third finds other text in it.
+func TestALogWhoseBookmarkHasExpiredIsNotCleared(t *testing.T) {
+	marking := func(mark chain.Bookmark) chain.Notes {
+		return chain.Notes{Later: chain.LaterNotes{Bookmarks: []chain.Bookmark{mark}}}
+	}
+	s := host(t).begin().batch(1, chain.Stop, marking(chain.Bookmark{File: 1, Lines: 5, Digest: 1})).dated(chain.Stop)
+	s.begin().batch(1, chain.Stop, marking(chain.Bookmark{File: 1, Lines: 5, Digest: 2, Resumed: "follow app.log"}))
+
+	findings := s.showing(s.cutAt(2), oneServer).without(at(1, 0)).run(t, chain.Whole, nil).Findings
+	isUnchecked := func(f verdict.Finding) bool { return f.Cause == verdict.Unchecked && f.IsOfARewrittenFile() }
+	if !slices.ContainsFunc(findings, isUnchecked) {
+		t.Errorf("the findings are %+v", findings)
+	}
 }

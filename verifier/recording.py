@@ -247,7 +247,7 @@ class Watch:
         if is_inside and later.weakly_stored:
             life.note("weakly-stored", later.weakly_stored[0], later.weakly_stored[1] + 1)
         for mark in later.bookmarks:
-            has_read_all = self.from_start or self.first_epoch <= life.kept
+            has_read_all = self.from_start and not (life.kept > 1 and self.first_epoch <= life.kept)
             if mark.resumed and is_inside and not has_read_all and not self.bookmarks.knows(mark):
                 life.case.add_source(life.number, place, SourceNote("cut", 0, mark.resumed, "unchecked"))
             if self.bookmarks.take(mark) and is_inside:

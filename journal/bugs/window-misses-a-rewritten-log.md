@@ -15,4 +15,6 @@ We did not have each window look further back, as the audit does. A report has t
 
 **Cost.** A search that begins in such a stop exits with 5 even if the file has only grown. An earlier start, or an audit, decides it. Old evidence of such a window gets the finding too, and keeps its verdict.
 
+**A wrong guess.** The first fix took a reading from the cut for one that had seen every bookmark. A second tester let the bookmark expire, and the search exited with 0. Such a start is now `unchecked` too, also in an audit, which `TestALogWhoseBookmarkHasExpiredIsNotCleared` shows.
+
 **Tests.** `TestAWindowThatCannotCompareALogSaysSo` in `emitter`, and `TestBothVerifiersDoubtALogThatTheWindowCannotCompare` in `test/verifier`.

@@ -12,6 +12,8 @@ const sayRewritten = "a followed file was rewritten while the emitter was down, 
 
 const sayUncompared = "a followed file may have been rewritten while the emitter was down: what had been read of it was sealed before this period, so ask for an earlier start, or run 'audit'"
 
+const sayBookmarkExpired = "a followed file may have been rewritten while the emitter was down: what had been read of it has expired, so nothing can tell"
+
 // bookmarksAlwaysKept is of how many files, those that were read last, a fold knows the bookmarks.
 const bookmarksAlwaysKept = 1 << 15
 
@@ -38,10 +40,13 @@ func (all *bookmarks) take(mark chain.Bookmark) (wasRewritten, isKnown bool) {
 func (l *lifeFold) takeBookmarks(b *proof.Batch, isInside bool) {
 	for _, mark := range b.Contents.Notes.Later.Bookmarks {
 		wasRewritten, isKnown := l.bookmarks.take(mark)
-		hasReadAll := l.record.span.FromStart || l.record.firstEpoch <= l.cut.FirstKept()
-		if mark.Resumed != "" && isInside && !isKnown && !hasReadAll {
-			l.outcome.uncompared = TimeOf(b.MaxTime)
-			finding := l.findingFrom(Source, b.FirstSeq, sayUncompared)
+		beginsAtACut := l.cut.FirstKept() > 1 && l.record.firstEpoch <= l.cut.FirstKept()
+		if mark.Resumed != "" && isInside && !isKnown && (beginsAtACut || !l.record.span.FromStart) {
+			detail := sayBookmarkExpired
+			if !beginsAtACut {
+				detail, l.outcome.uncompared = sayUncompared, TimeOf(b.MaxTime)
+			}
+			finding := l.findingFrom(Source, b.FirstSeq, detail)
 			finding.Source, finding.Trouble, finding.Cause = mark.Resumed, SourceCut, Unchecked
 			l.outcome.findings.addSource(finding)
 		}
@@ -60,5 +65,7 @@ func (f *Fold) LacksBookmarkSince(since time.Time) bool {
 	return !last.IsZero() && !last.Before(since)
 }
 
-// IsOfARewrittenFile reports whether f comes from a comparison of bookmarks.
-func (f *Finding) IsOfARewrittenFile() bool { return strings.HasPrefix(f.Detail, sayRewritten) }
+// IsOfARewrittenFile reports whether f comes from a comparison of bookmarks, or from one that no wider window could make.
+func (f *Finding) IsOfARewrittenFile() bool {
+	return strings.HasPrefix(f.Detail, sayRewritten) || strings.HasPrefix(f.Detail, sayBookmarkExpired)
+}
