@@ -18,6 +18,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
 | [expired-entry-with-a-later-claim.md](expired-entry-with-a-later-claim.md) | An entry that claims a later time expires, and its window has no finding |
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
+| [fast-rotation-reorders-lines.md](fast-rotation-reorders-lines.md) | Under fast rotation and restarts, lines of a pattern come out of order |
 | [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
 | [first-growth-overshoots-across-the-world.md](first-growth-overshoots-across-the-world.md) | Repair across the world can overfill a busy link when it begins |
 | [fleet-misses-its-tail.md](fleet-misses-its-tail.md) | The whole fleet's slowest saves miss their target |
@@ -28,6 +29,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
 | [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
+| [images-before-a-rekeying.md](images-before-a-rekeying.md) | Images do not open once their servers have been re-keyed |
 | [index-tells-of-hosts-outside-a-grant.md](index-tells-of-hosts-outside-a-grant.md) | A grant that covers an indexer can test words on all hosts of its index |
 | [input-tests-under-overload.md](input-tests-under-overload.md) | Tests of the inputs fail on an overloaded machine |
 | [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
@@ -35,6 +37,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [liars-slow-a-run-of-few-jobs.md](liars-slow-a-run-of-few-jobs.md) | Liars can take a moment at every host of a run with few jobs |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
+| [lock-begins-again-at-expiry.md](lock-begins-again-at-expiry.md) | Under Object Lock, each expiry locks the rest of an object anew |
 | [lost-bucket-beside-three-faults.md](lost-bucket-beside-three-faults.md) | A server that has lost its bucket waits on while three peers are faulty |
 | [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
 | [lost-keys-are-never-mended.md](lost-keys-are-never-mended.md) | A server that loses its keys stays a fault for all earlier entries |
@@ -44,6 +47,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [no-start-on-a-disk-that-takes-no-change.md](no-start-on-a-disk-that-takes-no-change.md) | An emitter does not start while its disk refuses even to overwrite |
 | [old-folder-awaits-what-a-hold-came-after.md](old-folder-awaits-what-a-hold-came-after.md) | A server with an old data folder awaits a held host's entries until the release |
 | [old-offer-needs-the-bucket.md](old-offer-needs-the-bucket.md) | While remote stores are down, an offer of an old batch gets no receipt |
+| [one-image-stops-the-command.md](one-image-stops-the-command.md) | One forged image crashes, stalls or exhausts the reader of all ten |
 | [only-pattern-held-to-a-rate.md](only-pattern-held-to-a-rate.md) | A pattern of several files is held to a rate, although it is the host's only input |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
 | [planted-bugs-go-unreached.md](planted-bugs-go-unreached.md) | The simulator did not reach five planted bugs |
@@ -84,6 +88,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [boot-without-a-record.md](boot-without-a-record.md) | A boot whose journal stayed in memory, and that the emitter never saw, leaves no finding |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [frozen-tail-is-incomplete.md](frozen-tail-is-incomplete.md) | A frozen host's unsaved tail is `incomplete` while a server catches up |
+| [images-holder-sets-witnessed-times.md](images-holder-sets-witnessed-times.md) | The holder of images can set any witnessed time |
 | [join-revokes-a-current-life.md](join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [last-journal-record-uploaded-again.md](last-journal-record-uploaded-again.md) | An upload's last journal records can be repeated without a finding |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
@@ -93,6 +98,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [needless-loss-after-a-later-flush.md](needless-loss-after-a-later-flush.md) | An unseen flush of the journal in the middle of a boot reports a loss that is none |
 | [old-evidence-can-get-a-worse-verdict.md](old-evidence-can-get-a-worse-verdict.md) | Old evidence can get a worse verdict than its signer saw |
+| [old-images-look-whole.md](old-images-look-whole.md) | Old images look whole, and the guide puts their keys on the medium for public files |
 | [purge-withholds-the-epoch-before-it.md](purge-withholds-the-epoch-before-it.md) | A purge withholds the unmarked epoch before it |
 | [refusals-lost-in-a-power-cut.md](refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [relp-refusal-repeats-its-neighbours.md](relp-refusal-repeats-its-neighbours.md) | An oversize RELP message doubled those after it |
@@ -334,9 +340,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [ignoring-case-beyond-ascii-is-slow.md](ignoring-case-beyond-ascii-is-slow.md) | With -i, each pattern beyond ASCII added to a search's time |
 | [image-on-another-device.md](image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
 | [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
-| [images-before-a-rekeying.md](images-before-a-rekeying.md) | Images do not open once their servers have been re-keyed |
 | [images-deny-their-own-disks.md](images-deny-their-own-disks.md) | Images deny what lies on their own disks |
-| [images-holder-sets-witnessed-times.md](images-holder-sets-witnessed-times.md) | The holder of images can set any witnessed time |
 | [images-ignore-a-hold.md](images-ignore-a-hold.md) | Images call held entries expired, if the hold closely followed a cut |
 | [index-hangs-in-an-outage.md](index-hangs-in-an-outage.md) | `index --until` never ended if servers went away while it worked |
 | [initrd-records-twice.md](initrd-records-twice.md) | The initrd's journal records were stored twice |
@@ -423,7 +427,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [listener-is-not-what-was-typed.md](listener-is-not-what-was-typed.md) | A listener on `0.0.0.0` took IPv6 too, and one that was given by name changed its own |
 | [listener-takes-memory.md](listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
 | [lists-outlive-a-fault.md](lists-outlive-a-fault.md) | A refill added up the lists of more than three faults, and a saved entry was lost |
-| [lock-begins-again-at-expiry.md](lock-begins-again-at-expiry.md) | Under Object Lock, each expiry locks the rest of an object anew |
 | [locked-version-is-forgotten.md](locked-version-is-forgotten.md) | Under Object Lock, a new data disk leaves purged data in the bucket |
 | [log-changes-while-down.md](log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
 | [log-in-a-snapshot.md](log-in-a-snapshot.md) | After a rollback to a snapshot, a log was no longer read |
@@ -509,7 +512,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [old-evidence-gets-a-better-verdict-unsaid.md](old-evidence-gets-a-better-verdict-unsaid.md) | Evidence that was signed as `open` verified as `intact`, with no notice |
 | [old-files-replace-new-ones.md](old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
 | [old-images-deny-a-newer-life.md](old-images-deny-a-newer-life.md) | Seven old images hide a registrar's life that three new ones hold |
-| [old-images-look-whole.md](old-images-look-whole.md) | Old images look whole, and the guide puts their keys on the medium for public files |
 | [old-note-deletes-an-object.md](old-note-deletes-an-object.md) | A data folder from a snapshot deletes the only copy in the bucket |
 | [old-request-passes-for-a-rekeying.md](old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
 | [old-segments-without-their-keys.md](old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
@@ -518,7 +520,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [older-memory-limits-are-ignored.md](older-memory-limits-are-ignored.md) | A server takes no notice of cgroup v1's limit, or of `memory.high` |
 | [one-batch-a-minute-behind-a-hostile-relay.md](one-batch-a-minute-behind-a-hostile-relay.md) | A host can save only one batch a minute behind a hostile relay |
 | [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
-| [one-image-stops-the-command.md](one-image-stops-the-command.md) | One forged image crashes, stalls or exhausts the reader of all ten |
 | [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
 | [one-long-line-stopped-a-feed.md](one-long-line-stopped-a-feed.md) | One long line stopped a whole feed for good |
 | [one-new-key-spoils-a-backlog.md](one-new-key-spoils-a-backlog.md) | Re-keying one server made a relay's backlog worthless |

@@ -1,6 +1,14 @@
 # Images do not open once their servers have been re-keyed
 
-Fixed.
+Open in part. The images now open.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** Once four or more servers have been re-keyed since they were imaged, the images are read without the later holds, revocations and purges. A warning says so, and a host that was purged since gets no verdict, but its entries are given.
+
+**What to do.** Keep the cluster file from before the re-keying, and compare the warning with the later orders.
+
+**Shown by.** `TestNoRekeyingLetsImagesPassOverALaterPurge`.
 
 **How it showed.** The guide says to re-key the servers after imaging, and to get the cluster file from the authority. No image then opened, and the authority keeps no earlier file.
 

@@ -1,6 +1,6 @@
 # The holder of images can set any witnessed time
 
-Fixed.
+Limit. It is fixed for each epoch that has sealed its own receipts. For any other, nothing in the evidence can refute the holder.
 
 **How it showed.** With seven images' keys, the tester put new borrowed receipts into the evidence and signed it again. Both verifiers wrote a `witnessed` time a day ahead, and said `intact`, although the host had sealed the true receipts in the same epoch.
 

@@ -1,6 +1,14 @@
 # Under Object Lock, each expiry locks the rest of an object anew
 
-Fixed.
+Open in part. A plain expiry no longer does it.
+
+**Kind.** Security.
+
+**Effect.** Under Object Lock, old entries that a refill uploads, or that a large hold keeps on a filling disk, are locked anew, and so outlast the retention.
+
+**What to do.** Allow for that in the bucket. `status` says so once those entries have expired.
+
+**Shown by.** No marked test. `TestMuchThatAnExpiryLeavesMovesFromAFillingDiskAlthoughItIsLockedAnew` shows the move that causes it.
 
 **How it showed.** The retention was 90 days and the bucket locked for 80, as the guide asks. On day 160 the bucket still had most of day 0, locked until day 171. From day 98 on, `status` said that the remote store fails, and a real failure would have hidden behind that.
 

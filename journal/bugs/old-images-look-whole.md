@@ -1,6 +1,6 @@
 # Old images look whole, and the guide puts their keys on the medium for public files
 
-Fixed.
+Limit. It is fixed for a question with a period. Nothing in an image says when it was seized.
 
 **How it showed.** With images that were older than the breach, a search of the breach's day found nothing and exited with 0. Only the guide said to compare dates. That guide also copied all ten servers' private keys to `/media/exchange`, which the deployment guide keeps for public files.
 

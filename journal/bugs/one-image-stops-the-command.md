@@ -1,6 +1,14 @@
 # One forged image crashes, stalls or exhausts the reader of all ten
 
-Fixed.
+Open in part. Up to three forged images can no longer stop a command.
+
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** If more than three images never open, a command waits until it is interrupted. An image that stalls after opening is not named in the last line.
+
+**What to do.** Interrupt it, and leave out the images that do not open.
+
+**Shown by.** No marked test yet.
 
 **How it showed.** An empty file `18446744073709551614.sst` in one catalogue made `rebuild`, `search` and `hosts` panic before any output. One record with the epoch 2³²−1 kept the command from ever ending. Many large files could use up its memory. None of these named the image.
 

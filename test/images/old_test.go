@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -82,7 +83,13 @@ func TestNoRekeyingLetsImagesPassOverALaterPurge(t *testing.T) {
 		t.Errorf("with three keys replaced, the images give: %s", got.Stderr)
 	}
 	r.rekey(3)
-	r.expect(r.read(images, "rebuild", "web-1"), 3, "has purged entries of web-1")
+	purged := r.read(images, "rebuild", "web-1")
+	r.expect(purged, 3, "has purged entries of web-1")
+	knownbug.Expect(t, "images are read under their own cluster file, which lacks the later orders", func(t testing.TB) {
+		if len(purged.Stdout) > 0 {
+			t.Errorf("the images give purged entries:\n%s", purged.Stdout)
+		}
+	})
 	r.expect(r.read(images, "search", "-e", "x"), 3, "has purged entries of web-1")
 	r.expect(r.read(images, "rebuild", "db-1"), 0, "intact")
 }
