@@ -26,4 +26,6 @@ And a key whose 200 was sent goes in silence once thousands of that sender's lat
 
 **Cost.** A connection that has had a 200 is closed only once that is acknowledged, after a second at most. 7989df8b passes over the position of a key in that lane.
 
+**Two more wrong turns.** The doubtful keys first shared one bound with the confirmed ones, so each kind could last only 2,048 requests. And their mark was a further byte in the position, which the last release could not read after a rollback. An independent tester showed a request stored twice by each. They now have a bound of their own, and the mark is the top bit of the turn. `TestEachKindOfConfirmedKeyHasItsOwnBound` shows both.
+
 **Test.** `TestAKeyOutlastsARestartAfterOtherEntriesWereWeaklyStored`, `TestAKeyWhoseAnswerWasMissedOutlastsThousandsOfOthers` and `TestAClientThatResetsEveryConnectionHasNoFinding`.

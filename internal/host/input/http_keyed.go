@@ -20,6 +20,9 @@ import (
 // requestPrefix marks a request among a host's positions.
 const requestPrefix = "request "
 
+// mayBeMissedBit is kept in a position's turn, where it leaves the position readable for earlier releases.
+const mayBeMissedBit = 1 << 63
+
 // A keyedRequest is remembered also after it is confirmed, since the answer may not arrive.
 type keyedRequest struct {
 	id   requestID
@@ -34,8 +37,9 @@ type keyedRequest struct {
 // keyedRequests is guarded by requestBook.mu.
 type keyedRequests struct {
 	byID map[requestID]*keyedRequest
-	// Each has its own bound, so no number of confirmed requests displaces one whose client is still trying.
-	confirmed, unconfirmed keyQueues
+	// Each has its own bound, so no number of confirmed requests displaces one whose client is still trying, or may have
+	// missed its answer. The latter get no note when they go, since a proxy may end every connection with a reset.
+	confirmed, mayBeMissed, unconfirmed keyQueues
 	// changed has those that have changed their queue or are forgotten, and whose positions do not say so yet.
 	changed map[requestID]bool
 
@@ -47,9 +51,9 @@ func (k *keyedRequests) load(out *sink) (lastTurn uint64) {
 	k.byID = map[requestID]*keyedRequest{}
 	k.changed = map[requestID]bool{}
 	host := (*batching.Host)(out.host) // emitter.Host.Position would seal a note after a change of spool
-	const lengths, doubt = 4, 1
-	positionSize := len(requestID{}.positionName()) + len(progress{refused: 1}.appendPosition(nil, false)) + doubt + lengths
-	host.ExpectPositions(int64(2 * mostKeys * positionSize))
+	const lengths, queues = 4, 3
+	positionSize := len(requestID{}.positionName()) + len(progress{refused: 1}.appendPosition(nil, false)) + lengths
+	host.ExpectPositions(int64(queues * mostKeys * positionSize))
 	for _, name := range host.Sources() {
 		id, isRequest := parseRequestName(name)
 		if !isRequest {
@@ -139,16 +143,20 @@ func (k *keyedRequests) concludeAnswer(request *keyedRequest) {
 	isMissed := request.answer.isMissed.Load()
 	request.answer = nil
 	if k.byID[request.id] == request && request.isConfirmed {
-		k.setDoubt(request, isMissed)
+		if request.mayBeMissed != isMissed {
+			k.confirm(request, isMissed)
+		}
 		k.changed[request.id] = true
 	}
 }
 
-func (k *keyedRequests) setDoubt(request *keyedRequest, mayBeMissed bool) {
-	if request.mayBeMissed != mayBeMissed {
-		k.confirmed.remove(request)
-		request.mayBeMissed = mayBeMissed
-		k.confirmed.add(request)
+func (k *keyedRequests) confirm(request *keyedRequest, mayBeMissed bool) {
+	k.queuesOf(request).remove(request)
+	request.isConfirmed, request.mayBeMissed = true, mayBeMissed
+	queues := k.queuesOf(request)
+	queues.add(request)
+	for queues.size > mostKeys {
+		k.forget(queues.firstToGo())
 	}
 }
 
@@ -160,12 +168,7 @@ func (k *keyedRequests) end(request *keyedRequest, how outcome, out *sink) {
 	case expired:
 		k.forgetUnconfirmed(out, func(other *keyedRequest) bool { return other == request })
 	case confirmed:
-		k.unconfirmed.remove(request)
-		request.isConfirmed, request.mayBeMissed = true, true
-		k.confirmed.add(request)
-		for k.confirmed.size > mostKeys {
-			k.forget(k.confirmed.firstToGo())
-		}
+		k.confirm(request, true)
 	}
 }
 
@@ -204,10 +207,11 @@ func (k *keyedRequests) spoolChanges(out *sink) {
 	for id := range k.changed {
 		var position []byte
 		if request := k.byID[id]; request != nil {
-			position = request.progress.appendPosition(nil, request.isConfirmed)
+			spooled := request.progress
 			if request.mayBeMissed {
-				position = codec.Bool(position, true)
+				spooled.turn |= mayBeMissedBit
 			}
+			position = spooled.appendPosition(nil, request.isConfirmed)
 		}
 		if out.host.SetPosition(id.positionName(), position) != nil {
 			return
@@ -217,7 +221,10 @@ func (k *keyedRequests) spoolChanges(out *sink) {
 }
 
 func (k *keyedRequests) queuesOf(request *keyedRequest) *keyQueues {
-	if request.isConfirmed {
+	switch {
+	case request.mayBeMissed:
+		return &k.mayBeMissed
+	case request.isConfirmed:
 		return &k.confirmed
 	}
 	return &k.unconfirmed
@@ -249,59 +256,47 @@ func (p progress) appendPosition(b []byte, isConfirmed bool) []byte {
 
 func (k *keyedRequest) readPosition(position []byte) error {
 	r := codec.NewReader(position)
-	k.turn = r.U64()
+	turn := r.U64()
 	k.entries = int(r.U32())
 	hasRefused := r.Bool()
 	k.isConfirmed = r.Bool()
-	const countSize = 4
-	if r.Len() >= countSize {
+	k.turn, k.mayBeMissed = turn&^mayBeMissedBit, k.isConfirmed && turn&mayBeMissedBit != 0
+	if r.Len() > 0 {
 		k.refused = int(r.U32())
 	} else if hasRefused {
 		k.refused = math.MaxInt32 // an earlier release has counted them all at once
 	}
-	if r.Len() > 0 {
-		k.mayBeMissed = r.Bool()
-	}
 	return r.Done()
 }
 
-// A lane has the requests that can displace each other. Those whose answers may have been missed have one of their own,
-// and so outlast any number of others. They get no note when they go, since a proxy may end every connection with a reset.
-type lane struct {
-	route       routeID
-	mayBeMissed bool
-}
-
-func (k *keyedRequest) lane() lane { return lane{k.id.route, k.mayBeMissed} }
-
-// keyQueues has the requests of each lane, oldest first.
+// keyQueues has the requests of each route, oldest first.
 type keyQueues struct {
-	byLane map[lane][]*keyedRequest
-	size   int
+	byRoute map[routeID][]*keyedRequest
+	size    int
 }
 
 func (q *keyQueues) add(request *keyedRequest) {
-	if q.byLane == nil {
-		q.byLane = map[lane][]*keyedRequest{}
+	if q.byRoute == nil {
+		q.byRoute = map[routeID][]*keyedRequest{}
 	}
-	q.byLane[request.lane()] = append(q.byLane[request.lane()], request)
+	q.byRoute[request.id.route] = append(q.byRoute[request.id.route], request)
 	q.size++
 }
 
 func (q *keyQueues) remove(request *keyedRequest) {
-	own := request.lane()
-	i := slices.Index(q.byLane[own], request)
-	q.byLane[own] = slices.Delete(q.byLane[own], i, i+1)
-	if len(q.byLane[own]) == 0 {
-		delete(q.byLane, own)
+	route := request.id.route
+	i := slices.Index(q.byRoute[route], request)
+	q.byRoute[route] = slices.Delete(q.byRoute[route], i, i+1)
+	if len(q.byRoute[route]) == 0 {
+		delete(q.byRoute, route)
 	}
 	q.size--
 }
 
-// firstToGo returns the oldest request of the lane that has the most, so that a flood displaces only its own.
+// firstToGo returns the oldest request of the route that has the most, so that a flood displaces only its own.
 func (q *keyQueues) firstToGo() *keyedRequest {
 	var longest []*keyedRequest
-	for _, queue := range q.byLane {
+	for _, queue := range q.byRoute {
 		if len(queue) > len(longest) {
 			longest = queue
 		}
