@@ -78,6 +78,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
 | [untraced-hangs-and-slow-runs.md](untraced-hangs-and-slow-runs.md) | Some hangs and slow runs are not traced |
 | [waits-for-arriving-shares-have-no-bound.md](waits-for-arriving-shares-have-no-bound.md) | A rebuild's waits for shares that do arrive have no bound |
+| [what-feeds-and-watchers-still-miss.md](what-feeds-and-watchers-still-miss.md) | A shared pipe, a refusing receiver and many holes still cost a feed or a watcher |
 | [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
 | [wider-purge-after-a-missed-clearance.md](wider-purge-after-a-missed-clearance.md) | A wider purge after a missed clearance unsettles the servers that have erased |
 | [windows-files-are-open-to-others.md](windows-files-are-open-to-others.md) | On Windows, rebuilt entries get the rights of their folder |

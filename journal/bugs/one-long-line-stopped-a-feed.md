@@ -17,3 +17,5 @@ The first such line holds up the feed for seven seconds. A receiver that recover
 **Test.** `TestALineThatTheReceiverWillNotTakeComesShortened`, `TestAReceiverThatRefusesAllForAWhileGetsEachLineWhole` and `TestAHiccupOfTheReceiverShortensNoLine`.
 
 **Wrong guesses.** At first two refusals with no pause were enough. An independent tester had a line shortened by a receiver's hiccup.
+
+**A later find.** Any line that was longer than the shortened one made the feed forget the limit, so lines of mixed sizes cost 6.6 s each. It now takes one as long as the refused line: `TestALineThatFitsDoesNotMakeAFeedForgetTheReceiversLimit`.

@@ -13,6 +13,8 @@ A pipe that is seen to grow has another writer, and a line then counts once it i
 
 **Cost.** With a cursor, the pipe runs empty once a second, and `--once` ends only when its lines are read.
 
-**Test.** `TestLinesThatDieInAPipeAreNotDelivered`, `TestAStopTrustsOnlyAReaderThatGoesOnReading`, `TestAPipeWithAnotherWriterHoldsNothingUp` and `TestAWatchersCursorPassesNoEventInAPipe`.
+**Test.** `TestLinesThatDieInAPipeAreNotDelivered`, `TestAStopPassesOnlyLinesThatAreRead`, `TestAPipeWithAnotherWriterHoldsNothingUp` and `TestAWatchersCursorPassesNoEventInAPipe`.
 
 **Wrong guesses.** An independent tester found three faults in the first fix. A stop gave up on a reader that was only slow, and so repeated lines. A pipe that another program kept full stopped the feed. And the watcher's cursor had no such guard.
+The second fix trusted a reader that had read anything since the stop. Another tester's shipper read for one more second and ended, and 2,200 of 2,500 lines were skipped with exit code 0. A stop now waits for as long as the pipe drains.
+A watcher that was stopped between two looks did not save its cursor again, and so repeated what a slow reader had taken. Only that tester's script shows this one.

@@ -13,6 +13,7 @@ Open.
 **Evidence.** It was only read, from [the record of such failures](../tests-that-fail-by-chance.md).
 
 - Nine tests failed [at a load of 250](../last-checks.md), and starvation was not shown to be the cause. About 140 tests of `internal/server` use the real clock. Each now has [cores of its own](../cores-of-their-own.md), which only other work on the machine can take.
+- At a load of 240, under the race detector, `TestDeafServersDoNotHoldUpAStream` once saw no write wait. We infer that the three deaf connections had timed out just before it clogged them.
 - At a load near 1,000, the test of cluster file bombs and that of a crowd [failed again](../tests-that-fail-by-chance.md#five-tests-that-had-failed-once). Neither lost an entry, and their causes are only inferred.
 - The limit of `TestRepairFillsWhatLinksHaveToSpareAndNoMore` was raised from 30 ms.
 - The tests of probation, margin and lists of votes in `test/refill` are in `make race`, each in its own process. Plain `go test -race` [can crash](race-detector-crashes.md).

@@ -100,18 +100,14 @@ func sizeOfWholeLines(lines []byte) int {
 }
 
 // Secure waits until a pipe's reader has taken all lines, since those in the pipe die with it.
-// A stop cannot wait for a slow reader. One that has gone on reading since is trusted with the rest.
+// A stop waits for as long as the reader goes on reading.
 func (w *lineWriter) Secure() error {
-	err := w.secureWhile(func() bool {
+	return w.secureWhile(func() bool {
 		if w.running.Err() != nil && w.stoppedAt.IsZero() {
 			w.stoppedAt = time.Now()
 		}
-		return w.stoppedAt.IsZero() || time.Since(w.stoppedAt) < lastPipePatience
+		return w.stoppedAt.IsZero() || min(time.Since(w.stoppedAt), time.Since(w.lastRead)) < lastPipePatience
 	})
-	if err == errUnread && w.lastRead.After(w.stoppedAt) {
-		return nil
-	}
-	return err
 }
 
 // secureWhile returns errUnread itself if its patience ends first.

@@ -82,15 +82,21 @@ func meanwhile(do func()) (end func()) {
 	return func() { cancel(); doing.Wait() }
 }
 
-func TestAStopTrustsOnlyAReaderThatGoesOnReading(t *testing.T) {
-	for size, want := range []error{errUnread, nil} {
+// It takes a hundred reads, and ten seconds, to empty the pipe.
+func TestAStopPassesOnlyLinesThatAreRead(t *testing.T) {
+	for reads, want := range map[int]error{0: errUnread, 10: errUnread, 100: nil} {
 		synctest.Test(t, func(t *testing.T) {
 			stopped, stop := context.WithCancel(t.Context())
 			stop()
 			w, from, _ := fullPipe(t, stopped)
-			defer meanwhile(func() { from.Read(make([]byte, size)) })()
+			left := reads
+			defer meanwhile(func() {
+				if left--; left >= 0 {
+					from.Read(make([]byte, 300))
+				}
+			})()
 			if err := w.Secure(); err != want {
-				t.Errorf("with reads of %d bytes: %v", size, err)
+				t.Errorf("with %d reads: %v", reads, err)
 			}
 		})
 	}

@@ -248,7 +248,7 @@ func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 		}
 		select {
 		case <-ctx.Done():
-			return nil
+			return w.saveCursor(w.out.Secure)
 		case <-ticks.C:
 		}
 	}

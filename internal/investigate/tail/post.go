@@ -25,7 +25,8 @@ type Poster struct {
 	log    *slog.Logger
 
 	bodyBytes int // the most that the receiver is thought to take
-	lineBytes int // to which it last had a line shortened; zero unless it has taken no longer one since
+	lineBytes int // to which it last had a line shortened, or zero once it has taken one of tooLong bytes
+	tooLong   int // the length of that line
 	failures  atomic.Uint64
 }
 
@@ -130,7 +131,7 @@ func (p *Poster) postLine(running, posting context.Context, line []byte) error {
 	if err := p.insist(running, posting, longest, triesAfter); !mayBeTooLong(err) {
 		return err
 	}
-	p.lineBytes = size
+	p.lineBytes, p.tooLong = size, len(longest)
 	p.log.Warn("the receiver has taken a line only in a shortened form", "bytes", len(line))
 	return nil
 }
@@ -142,7 +143,7 @@ func (p *Poster) insist(running, posting context.Context, line []byte, tries int
 		err = p.post(posting, line)
 		tries--
 	}
-	if err == nil && len(line) > p.lineBytes {
+	if err == nil && len(line) >= p.tooLong {
 		p.lineBytes = 0
 	}
 	return err

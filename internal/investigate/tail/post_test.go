@@ -153,6 +153,24 @@ func TestALineThatTheReceiverWillNotTakeComesShortened(t *testing.T) {
 	}
 }
 
+func TestALineThatFitsDoesNotMakeAFeedForgetTheReceiversLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fitting, long := longLine(1500), longLine(2000)
+		p := posterTo(t, io.Discard, func(_ *http.Request, body string) int {
+			if len(body) > len(fitting) {
+				return http.StatusRequestEntityTooLarge
+			}
+			return http.StatusOK
+		})
+		for i, line := range []string{long, fitting, long} {
+			began := time.Now()
+			if err := p.Deliver(t.Context(), []byte(line)); err != nil || i > 0 && time.Since(began) > 0 {
+				t.Errorf("line %d has held up the feed for %v (%v)", i, time.Since(began), err)
+			}
+		}
+	})
+}
+
 func TestAHiccupOfTheReceiverShortensNoLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
