@@ -16,3 +16,5 @@ By that rule alone, a run over running hosts could never be resumed. So a run th
 **Test.** `TestARepeatedRebuildOfAllGivesWhatWasSavedSince` in `test/images`.
 
 **Found by** a review.
+
+**A slip.** A later change took any other ending for news, also that of a stream which liars had cut short, and so replaced a `damaged` result. `TestAFolderThatIsResumedKeepsItsGaps` caught it.

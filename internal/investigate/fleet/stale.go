@@ -55,7 +55,7 @@ func (f *folder) hasGoneOn(before, present *rebuild.Report) bool {
 		goesFurther := func(now rebuild.Life) bool {
 			// A run may have sealed only notes, or nothing but its start or its stop.
 			hasSealedMore := now.Stopped != then.Stopped || lastSealed(present, now).After(lastSealed(before, then))
-			return now.Life == then.Life && (now.Next > then.Next || hasSealedMore)
+			return now.Life == then.Life && (now.Next > then.Next || now.Next == then.Next && hasSealedMore)
 		}
 		if !isPastTheNumbers && !isPastThePeriod && slices.ContainsFunc(present.Lives, goesFurther) {
 			return true
