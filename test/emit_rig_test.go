@@ -225,3 +225,8 @@ func numberedEntries(first, end int) (entries []string) {
 func asLines(entries []string) string { return strings.Join(entries, "\n") + "\n" }
 
 var largestEntry = strings.Repeat("x", chain.MaxEntry)
+
+func (r *emitRig) relink(target, name string) {
+	must(r, os.Symlink(target, r.path(name+"~")))
+	must(r, os.Rename(r.path(name+"~"), r.path(name)))
+}

@@ -37,11 +37,6 @@ func (r *emitRig) keepOpen(name string) *os.File {
 	return file
 }
 
-func (r *emitRig) relink(target, name string) {
-	must(r, os.Symlink(target, r.path(name+"~")))
-	must(r, os.Rename(r.path(name+"~"), r.path(name)))
-}
-
 // R25. What a file is does not depend on how long its name has been free.
 func TestAPatternFollowsALogAsItsNameDoes(t *testing.T) {
 	t.Parallel()
