@@ -725,6 +725,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [saved-list-of-indicators-finds-nothing.md](saved-list-of-indicators-finds-nothing.md) | A list of indicators from a spreadsheet or a report found nothing |
 | [saves-sag-in-a-long-overload.md](saves-sag-in-a-long-overload.md) | Saves sagged in a long overload of the servers' processors |
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
+| [script-read-a-log-too-early.md](script-read-a-log-too-early.md) | A script read a server's log before the server had written it |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [sealed-hold-names-a-released-host.md](sealed-hold-names-a-released-host.md) | A quiet hold told a server which of the once held hosts it covers |
 | [sealed-holds-left-behind.md](sealed-holds-left-behind.md) | Held entries were deleted if only the cluster file was carried after a quiet hold |
